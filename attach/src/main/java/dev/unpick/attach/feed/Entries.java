@@ -103,13 +103,13 @@ final class Entries {
       }
       String from = before == null ? null : reported(edit, before, column.slot());
       if (reads && how != CellChange.How.SET) {
-        cells.add(cell(column, CellChange.How.SAW, from, null, null));
+        cells.add(cell(edit, column, CellChange.How.SAW, from, null, null));
       }
       if (after != null && how != CellChange.How.SAW) {
         String to = reported(edit, after, column.slot());
         Addition addition = edit.addition(column);
         boolean plain = addition == null || addition.equals(Addition.between(from, to));
-        cells.add(cell(column, how, from, to, plain ? null : addition));
+        cells.add(cell(edit, column, how, from, to, plain ? null : addition));
       }
     }
     return row(
@@ -121,6 +121,10 @@ final class Entries {
   }
 
   private static @Nullable String reported(Edit edit, Image row, int slot) {
+    Layout.Widening widening = edit.layout().widened().get(slot);
+    if (widening != null) {
+      return Values.reported(CellChange.withPlaces(row.get(slot), widening.first()));
+    }
     List<String> names = edit.layout().namesOf(slot, row.get(slot));
     return names.isEmpty()
         ? Values.reported(row.get(slot))
@@ -128,12 +132,14 @@ final class Entries {
   }
 
   private static CellChange cell(
+      Edit edit,
       Layout.Column column,
       CellChange.How how,
       @Nullable String from,
       @Nullable String to,
       @Nullable Addition addition) {
-    return new CellChange(column.name(), column.slot(), column.scale(), how, from, to, addition);
+    return new CellChange(
+        column.name(), column.slot(), edit.layout().firstScale(column), how, from, to, addition);
   }
 
   private static RowChange copy(Edit edit) {
@@ -147,7 +153,7 @@ final class Entries {
             inserts ? "0" : "1",
             inserts ? "1" : "0",
             null);
-    return row(edit, inserts ? RowChange.Op.INSERT_COPY : RowChange.Op.DELETE_COPY, List.of(count));
+    return row(edit, inserts ? RowChange.Op.INSERT_COPY : RowChange.Op.REMOVE_COPY, List.of(count));
   }
 
   private static RowChange row(Edit edit, RowChange.Op op, List<CellChange> cells) {
@@ -162,7 +168,9 @@ final class Entries {
     for (Layout each : all) {
       each.columns()
           .forEach(
-              it -> columns.put(it.slot(), new Shape.Column(it.slot(), it.name(), it.scale())));
+              it ->
+                  columns.put(
+                      it.slot(), new Shape.Column(it.slot(), it.name(), each.firstScale(it))));
     }
     return new Shape(
         layout.generation(),

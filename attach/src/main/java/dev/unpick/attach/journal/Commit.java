@@ -10,10 +10,11 @@ import java.util.List;
  *
  * @param micros when the transaction made its last change
  * @param beganMicros when it began, or 0 if that is not known
- * @param labels what it set {@code unpick.principal} to, if its role was a pool
+ * @param labels the names under which it wrote, unless that was only its role
  * @param reaches if it is the adapter's own undo, the earliest number that it was about. Otherwise
  *     0
  * @param unreadable a table of which it changed a row that could not be read, or empty
+ * @param triggered the generations of the tables that only its triggers changed
  */
 public record Commit(
     long number,
@@ -27,7 +28,8 @@ public record Commit(
     List<String> receipts,
     long reaches,
     String unreadable,
-    List<Edit> edits) {
+    List<Edit> edits,
+    List<Long> triggered) {
 
   public boolean isUndo() {
     return reaches != 0;
@@ -42,7 +44,7 @@ public record Commit(
         .number(beganMicros)
         .text(role);
     out.list(labels, Encoder::text).list(receipts, Encoder::text).number(reaches).text(unreadable);
-    out.list(edits, (to, edit) -> edit.write(to));
+    out.list(edits, (to, edit) -> edit.write(to)).list(triggered, Encoder::number);
   }
 
   static Commit read(Decoder in, Layouts layouts, int format) {
@@ -58,6 +60,7 @@ public record Commit(
         in.list(Decoder::text),
         in.number(),
         in.text(),
-        in.list(from -> Edit.read(from, layouts, format)));
+        in.list(from -> Edit.read(from, layouts, format)),
+        format < 4 ? List.of() : in.list(Decoder::number));
   }
 }

@@ -50,6 +50,7 @@ public final class Inbox {
       String oldTuple,
       String newTuple,
       boolean sharesKey,
+      boolean byTrigger,
       Texts texts) {}
 
   /** An image is empty if there is none. Unless they are readable, neither is to be used. */
@@ -87,7 +88,7 @@ public final class Inbox {
         """
         select %s, ctid, size, xid::text::bigint, (extract(epoch from boot) * 1e6)::bigint,
           (extract(epoch from max(at) over whole) * 1e6)::bigint, (extract(epoch from began) * 1e6)::bigint,
-          rel::oid, %s, %s, abridged, old_tuple, new_tuple, shares_key
+          rel::oid, %s, %s, abridged, old_tuple, new_tuple, shares_key, by_trigger
         from unpick.inbox, lateral (select coalesce(octet_length(old), 0)::bigint + octet_length(new)
           + coalesce(octet_length(statement), 0) + coalesce(octet_length(receipts), 0)) sized (size)
         where xid >= ?::xid8 window era as (partition by boot), whole as (partition by boot, xid)
@@ -133,18 +134,23 @@ public final class Inbox {
         text(row, 16),
         text(row, 17),
         row.getBoolean(18),
+        row.getBoolean(19),
         size <= PAGED_BYTES ? Texts.of(row) : fetch(place, size));
   }
 
-  /** All that one transaction set {@code unpick.principal} to, in order. */
-  List<String> labelsOf(long xid, long boot) throws SQLException {
+  /** All names under which one transaction wrote, in order. */
+  List<String> namesOf(long xid, long boot) throws SQLException {
     return sql.texts(
         """
-        select %s from unpick.inbox
-        where xid = ?::text::xid8 and coalesce((extract(epoch from boot) * 1e6)::bigint, 0) = ? and label <> ''
+        select %s from unpick.inbox, unpick.installation
+        where xid = ?::text::xid8 and coalesce((extract(epoch from boot) * 1e6)::bigint, 0) = ? and role is not null
         group by 1 order by min(turn)
         """
-            .formatted(legible.formatted(LABEL)),
+            .formatted(
+                legible.formatted(
+                    "case when label <> '' and role = any (pools) then "
+                        + LABEL
+                        + " else role end")),
         xid,
         boot);
   }

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the inbox's entries into numbered commits. */
@@ -35,7 +36,11 @@ public final class InboxReader {
   private final Layouts layouts;
   private final Sink sink;
   private final List<Long> layoutsReached = new ArrayList<>();
-  private final Set<String> labels = new LinkedHashSet<>();
+  private final Set<String> names = new LinkedHashSet<>();
+
+  /** By generation, whether only triggers have changed a table in this transaction. */
+  private final Map<Long, Boolean> byTriggers = new TreeMap<>();
+
   private final Set<String> receipts = new LinkedHashSet<>();
   private @Nullable List<String> pools;
   private List<Edit> edits = new ArrayList<>();
@@ -107,6 +112,10 @@ public final class InboxReader {
       long marked = Long.parseLong(texts.now());
       if (said.equals("undo")) {
         reaches = marked;
+      } else if (said.equals("move")) {
+        // What follows is no part of the undo: it stands, or is undone, like anybody's work.
+        end(true);
+        beganMicros = micros;
       } else if (said.equals("layout")) {
         early.releaseAll();
         layouts.reach(sql, marked);
@@ -116,9 +125,7 @@ public final class InboxReader {
       return;
     }
     role = entry.role();
-    if (!entry.label().isEmpty() && pools().contains(role)) {
-      labels.add(entry.label());
-    }
+    names.add(!entry.label().isEmpty() && pools().contains(role) ? entry.label() : role);
     if (!texts.receipts().isBlank()) {
       receipts.addAll(List.of(texts.receipts().strip().split("\\s+")));
     }
@@ -150,6 +157,7 @@ public final class InboxReader {
     if ((before == null) != old.isEmpty() || (after == null) != now.isEmpty()) {
       return false;
     }
+    byTriggers.merge(layout.generation(), entry.byTrigger(), Boolean::logicalAnd);
     if (before == null || after == null) {
       early.take(new Edit(layout, before, after, Intent.NONE), entry);
     } else if (layout.hasKey() && layout.nameOf(before).equals(layout.nameOf(after))) {
@@ -173,9 +181,9 @@ public final class InboxReader {
   }
 
   private List<String> viewsOf(Layout table) throws SQLException {
-    List<String> names = views.get(table.rel());
-    if (names == null) {
-      names =
+    List<String> found = views.get(table.rel());
+    if (found == null) {
+      found =
           sql.texts(
               """
               select unnest(array['', unpick.legible(nspname) || '.']) || unpick.legible(relname)
@@ -183,18 +191,18 @@ public final class InboxReader {
               where c.oid = any (array(select unpick.ways_to(rel) except select rel except select relid from pg_partition_ancestors(rel)))
               """,
               table.rel());
-      views.put(table.rel(), names);
+      views.put(table.rel(), found);
     }
-    return names;
+    return found;
   }
 
   private void keep(Edit edit) throws SQLException {
     if (cells >= CELLS_PER_PART
         || chars >= CHARS_PER_PART
         || parentCells >= PARENT_CELLS_PER_PART) {
-      if (part == 0 && pools().contains(role)) {
+      if (part == 0) {
         // A name that it takes later must revoke this part too.
-        labels.addAll(new Inbox(sql).labelsOf(xid, boot));
+        names.addAll(new Inbox(sql).namesOf(xid, boot));
       }
       end(false);
     }
@@ -221,11 +229,12 @@ public final class InboxReader {
               micros,
               beganMicros,
               role,
-              List.copyOf(labels),
+              names.equals(Set.of(role)) ? List.of() : List.copyOf(names),
               List.copyOf(receipts),
               reaches,
               unreadable,
-              Chains.ordered(edits)));
+              Chains.ordered(edits),
+              byTriggers.keySet().stream().filter(byTriggers::get).toList()));
     }
     edits = new ArrayList<>();
     cells = 0;
@@ -236,7 +245,8 @@ public final class InboxReader {
       part = 0;
       reaches = 0;
       unreadable = "";
-      labels.clear();
+      names.clear();
+      byTriggers.clear();
       receipts.clear();
     }
   }

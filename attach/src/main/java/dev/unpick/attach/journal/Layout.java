@@ -3,6 +3,7 @@ package dev.unpick.attach.journal;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.RowName;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param generation shared by the layouts between which values keep their meaning
  * @param firstWidth that of the generation's first layout
  * @param renames by slot and by any of them, all names that an enum's value has had, oldest first
+ * @param widened by slot, the numbers whose scale has grown in this generation
+ * @param filled what all rows got in the columns that were added in it, where that is known
  */
 public record Layout(
     long id,
@@ -23,7 +26,9 @@ public record Layout(
     long generation,
     Body body,
     int firstWidth,
-    Map<Integer, Map<String, List<String>>> renames) {
+    Map<Integer, Map<String, List<String>>> renames,
+    Map<Integer, Widening> widened,
+    Image filled) {
   /** In an image, a slot that its layout lacks. No text of PostgreSQL's has this character. */
   public static final String UNKNOWN = "\0";
 
@@ -44,11 +49,11 @@ public record Layout(
       boolean reacts) {}
 
   /**
-   * See {@link CellChange} for the scale. Only the database needs the attributes of a type.
+   * See {@link CellChange} for the scale. Only the database needs a type's attributes and modifier.
    *
    * @param places its fixed decimal places, if they are too many for a scale
    */
-  @JsonIgnoreProperties("attributes")
+  @JsonIgnoreProperties({"attributes", "modifier"})
   public record Column(
       int slot,
       String name,
@@ -68,23 +73,43 @@ public record Layout(
   public record Parent(
       @Nullable String name, List<Integer> slots, @Nullable List<Integer> sought) {}
 
-  /** The earlier one is the table's last, if it has any. */
-  static Layout following(@Nullable Layout earlier, long id, long rel, long generation, Body body) {
+  /** A column's scale at first, and now. */
+  public record Widening(int first, int now) {}
+
+  /** The earlier one is the table's last, if it has any. The fillings are by slot. */
+  static Layout following(
+      @Nullable Layout earlier,
+      long id,
+      long rel,
+      long generation,
+      Body body,
+      Map<Integer, @Nullable String> fillings) {
     if (earlier == null || earlier.generation != generation) {
-      return new Layout(id, rel, generation, body, widthOf(body), Map.of());
+      return new Layout(
+          id, rel, generation, body, widthOf(body), Map.of(), Map.of(), Image.unknown(0));
     }
     var renames = new HashMap<>(earlier.renames);
+    var widened = new HashMap<>(earlier.widened);
     for (Column now : body.columns) {
-      for (Column was : now.labels == null ? List.<Column>of() : earlier.columns()) {
-        if (was.slot == now.slot
-            && was.labels != null
-            && was.labels.size() == requireNonNull(now.labels).size()) {
-          renames.put(
-              now.slot, renamed(renames.getOrDefault(now.slot, Map.of()), was.labels, now.labels));
-        }
+      Column was = earlier.column(now.slot);
+      if (was == null) {
+        continue;
+      }
+      if (was.labels != null && now.labels != null && was.labels.size() == now.labels.size()) {
+        renames.put(
+            now.slot, renamed(renames.getOrDefault(now.slot, Map.of()), was.labels, now.labels));
+      }
+      if (was.scale != null && now.scale != null && !was.scale.equals(now.scale)) {
+        widened.put(now.slot, new Widening(requireNonNull(earlier.firstScale(was)), now.scale));
       }
     }
-    return new Layout(id, rel, generation, body, earlier.firstWidth, renames);
+    Image filled = earlier.filled.copy();
+    fillings.forEach(filled::set);
+    return new Layout(id, rel, generation, body, earlier.firstWidth, renames, widened, filled);
+  }
+
+  private @Nullable Column column(int slot) {
+    return body.columns.stream().filter(it -> it.slot == slot).findFirst().orElse(null);
   }
 
   private static Map<String, List<String>> renamed(
@@ -107,8 +132,18 @@ public record Layout(
         : renames.getOrDefault(slot, Map.of()).getOrDefault(value, List.of());
   }
 
-  /** A value of this generation, as it is now called. */
+  /** The scale in which Unpick holds a column throughout the generation. */
+  public @Nullable Integer firstScale(Column column) {
+    Widening widening = widened.get(column.slot);
+    return widening == null ? column.scale : Integer.valueOf(widening.first);
+  }
+
+  /** A value of this generation, as it is now written. */
   public @Nullable String current(int slot, @Nullable String value) {
+    Widening widening = widened.get(slot);
+    if (widening != null && widening.now >= 0) {
+      return CellChange.withPlaces(value, widening.now);
+    }
     List<String> names = namesOf(slot, value);
     return names.isEmpty() ? value : names.getLast();
   }
@@ -148,6 +183,13 @@ public record Layout(
       image.set(body.columns.get(index).slot, fields.get(index));
     }
     return image;
+  }
+
+  /** The reverse. */
+  public String text(Image row) {
+    List<@Nullable String> fields = new ArrayList<>();
+    body.columns.forEach(it -> fields.add(row.knows(it.slot) ? row.get(it.slot) : null));
+    return Values.row(fields);
   }
 
   /**

@@ -32,7 +32,10 @@ public final class Layouts {
   /** By generation and slot, the id of the first layout that lacks a column. */
   private final Map<Long, Map<Integer, Long>> drops = new ConcurrentHashMap<>();
 
-  private final Map<String, Set<List<Integer>>> sought = new ConcurrentHashMap<>();
+  /** By a table's name and the slots by which it is sought, the first layout that did so. */
+  private final Map<String, Map<List<Integer>, Long>> sought = new ConcurrentHashMap<>();
+
+  private record Fillings(Map<Integer, @Nullable String> bySlot) {}
 
   public Layouts(Sql sql) throws SQLException {
     load(sql, "packed = ?", true);
@@ -47,7 +50,8 @@ public final class Layouts {
     sql.forEach(
         // After a restore, a live table may have the oid that a dropped one had.
         "select id, rel::oid::bigint * case when dropped and exists (select from pg_class c where"
-            + " c.oid = rel) then -1 else 1 end, generation, unpick.legible(body::text) from"
+            + " c.oid = rel) then -1 else 1 end, generation, unpick.legible(body::text),"
+            + " unpick.legible(jsonb_build_object('bySlot', coalesce(filled, '{}'))::text) from"
             + " unpick.layouts where "
             + condition
             + " order by id",
@@ -55,7 +59,12 @@ public final class Layouts {
           Layout.Body body = Json.read(row.getString(4), Layout.Body.class);
           var layout =
               Layout.following(
-                  byRel.get(row.getLong(2)), row.getLong(1), row.getLong(2), row.getLong(3), body);
+                  byRel.get(row.getLong(2)),
+                  row.getLong(1),
+                  row.getLong(2),
+                  row.getLong(3),
+                  body,
+                  Json.read(row.getString(5), Fillings.class).bySlot);
           byId.put(layout.id(), layout);
           Layout earlier = byRel.put(layout.rel(), layout);
           if (earlier != null && earlier.id() < layout.id()) {
@@ -67,8 +76,8 @@ public final class Layouts {
           for (Layout.Parent key : body.parents()) {
             if (key.name() != null && key.sought() != null) {
               sought
-                  .computeIfAbsent(key.name(), _ -> ConcurrentHashMap.newKeySet())
-                  .add(key.sought());
+                  .computeIfAbsent(key.name(), _ -> new ConcurrentHashMap<>())
+                  .putIfAbsent(key.sought(), layout.id());
             }
           }
         },
@@ -166,7 +175,14 @@ public final class Layouts {
 
   /** The slots by which foreign keys {@linkplain Layout.Parent#sought seek} a table's rows. */
   public Set<List<Integer>> soughtIn(Layout table) {
-    return sought.getOrDefault(table.name(), Set.of());
+    return sought.getOrDefault(table.name(), Map.of()).keySet();
+  }
+
+  /** Whether a table has such a foreign key now that it had not at a time, under a layout. */
+  public boolean isSoughtOnlyAfter(Layout then, long micros) {
+    Map<List<Integer>, Long> declared = sought.getOrDefault(then.name(), Map.of());
+    return soughtIn(requireNonNull(current(then.rel()))).stream()
+        .anyMatch(slots -> declared.getOrDefault(slots, Long.MAX_VALUE) > micros);
   }
 
   /** Those of one generation, oldest first. */

@@ -51,6 +51,13 @@ public final class Values {
     return fields;
   }
 
+  /** The reverse. */
+  static String row(List<@Nullable String> fields) {
+    return fields.stream()
+        .map(it -> it == null ? "" : '"' + it.replace("\\", "\\\\").replace("\"", "\"\"") + '"')
+        .collect(joining(",", "(", ")"));
+  }
+
   static String abridged(String digest) {
     return ABRIDGED + digest;
   }

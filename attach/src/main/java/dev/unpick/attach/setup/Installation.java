@@ -44,14 +44,20 @@ public record Installation(
         $$= ANY [(]'((?:[^']|'')*)'$$))[1], $$''$$, $$'$$)::text[])
       """;
 
-  /** For each table that the installation has changed, the statements that put it back. */
-  private static final String RESTORE_TABLES =
+  /** By table, the statements that put it back. A name may have no form that can be fetched. */
+  private static final String RESTORING =
       """
-      select string_agg(step || ';', '') from (
-        select tgrelid, format('drop trigger if exists %I on %s', tgname, tgrelid::regclass)
+      (select tgrelid, format('drop trigger if exists %I on %s', tgname, tgrelid::regclass)
           from pg_trigger where tgname ~ '^[!~]unpick'
         union all select oid, ${REVERSAL} from pg_class) steps (rel, step)
-      where step is not null group by rel
+      where step is not null
+      """;
+
+  private static final String RESTORE_TABLES =
+      """
+      do $$ declare one text; begin
+        for one in select step from %s and rel = any ('{%s}'::oid[]) loop execute one; end loop;
+      end $$;
       """;
 
   private static final String REVERSAL = "unpick.rechecks(oid, 'A')";
@@ -61,6 +67,11 @@ public record Installation(
       """
       select current_setting('max_locks_per_transaction')::int * current_setting('max_connections')::int / 4
       """;
+
+  /** The settings under which a function gives values the text that they have in the journal. */
+  private static final String PINNED =
+      "set timezone = 'UTC' set datestyle = 'ISO' set intervalstyle = 'postgres'"
+          + " set extra_float_digits = 3 set bytea_output = 'hex' set lc_monetary = 'C'";
 
   private static final int TRIES = 40;
   private static final Duration PAUSE = Duration.ofMillis(250);
@@ -174,9 +185,11 @@ public record Installation(
   }
 
   private static String withFunctions(Stream<String> tables) {
-    return Stream.concat(tables, Stream.of("capture.sql", "watch.sql", "adapter.sql"))
+    return Stream.concat(
+            tables, Stream.of("capture.sql", "layouts.sql", "watch.sql", "adapter.sql"))
         .map(Installation::resource)
         .collect(joining("\n"))
+        .replace("${PINNED}", PINNED)
         .replace("${TABLES}", resource("tables.sql").strip());
   }
 
@@ -192,13 +205,20 @@ public record Installation(
 
   /** All or nothing, but for the tables that are more than one transaction can lock. */
   public static void remove(Sql sql) throws SQLException, InterruptedException {
-    String unwatch = "drop event trigger if exists unpick_ddl, unpick_rewrite, unpick_drop;";
-    boolean hasRechecks = requireNonNull(find(sql)).format == Journal.FORMAT;
-    List<String> tables =
-        sql.texts(RESTORE_TABLES.replace("${REVERSAL}", hasRechecks ? REVERSAL : "null::text"));
+    String unwatch =
+        "set local client_min_messages = warning;"
+            + " drop event trigger if exists unpick_ddl, unpick_rewrite, unpick_drop;";
+    boolean hasRechecks = requireNonNull(find(sql)).format >= 3;
+    String restoring = RESTORING.replace("${REVERSAL}", hasRechecks ? REVERSAL : "null::text");
+    List<String> tables = sql.texts("select distinct rel from " + restoring);
     int together = (int) Math.min(tables.size(), sql.number(LOCKABLE_TABLES));
-    var steps = new ArrayList<>(tables.subList(together, tables.size()));
-    steps.add(String.join("", tables.subList(0, together)) + "drop schema unpick cascade");
+    var steps = new ArrayList<String>();
+    for (String table : tables.subList(together, tables.size())) {
+      steps.add(RESTORE_TABLES.formatted(restoring, table));
+    }
+    steps.add(
+        RESTORE_TABLES.formatted(restoring, String.join(",", tables.subList(0, together)))
+            + "drop schema unpick cascade");
     for (int done = 0; done < steps.size(); done++) {
       try {
         yielding(sql, unwatch + steps.get(done));

@@ -44,7 +44,7 @@ public record Survey(
       """
       (select format('%s is not recorded: %s', names[1], coalesce(unwatchable, 'it is excluded'))
         from every where oid not in (select oid from watched) order by 1)
-      union all (select format('%s has no primary key, so an update counts as a delete and an insert', names[1]) from watched w
+      union all (select format('%s has no primary key, so only inserts are undone there. An undo of any other write to it is refused', names[1]) from watched w
         where not exists (select from pg_constraint where conrelid = w.oid and contype = 'p') order by 1)
       union all select format('%s has the trigger %s, which fires for replicas. An undo is refused if that changes a recorded row', names[1], tgname)
         from watched w join pg_trigger on tgrelid = w.oid where tgenabled in ('A', 'R') and not tgisinternal and tgname !~ '^[!~]unpick'

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +117,16 @@ final class LiveTable {
         },
         arrays(columns, rows));
     return found;
+  }
+
+  /** Those of some rows that meet a condition on the table's columns. */
+  List<Image> select(List<Image> rows, String condition) throws SQLException {
+    String query = "select (%s) is true from %s".formatted(condition, values(stored()));
+    List<String> meets = texts(query, arrays(stored(), rows));
+    return IntStream.range(0, rows.size())
+        .filter(at -> meets.get(at).equals("t"))
+        .mapToObj(rows::get)
+        .toList();
   }
 
   void delete(List<Image> rows) throws SQLException {

@@ -32,6 +32,15 @@ create or replace function unpick.ways_to(rel oid) returns setof oid language sq
   table ways
 $$;
 
+-- Records that some rows have come back in a partition and left it at once, as its bounds have changed.
+create or replace function unpick.pass_through(partition regclass, images text[], leaving boolean) returns void
+language sql set search_path = pg_catalog, pg_temp as $$
+  insert into unpick.inbox (turn, xid, at, rel, role, old, new, abridged, boot, began)
+    select pg_current_wal_insert_lsn() - '0/0', pg_current_xact_id(), clock_timestamp(), partition, session_user,
+      case when leaving then image else '' end, case when leaving then '' else image end, '', pg_postmaster_start_time(), now()
+    from unnest(images) image
+$$;
+
 -- Where the functions of a table's checks and indexes look for what they name. A superuser runs
 -- them, so beyond the table's schema and the default path it has none in which a stranger may create.
 create or replace function unpick.path_of(rel oid) returns text language sql stable set search_path = pg_catalog, pg_temp as $$

@@ -10,6 +10,13 @@ begin
   raise insufficient_privilege using message = who || ' is revoked in Unpick';
 end $$;
 
+create or replace function unpick.refuse_name() returns void language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  raise invalid_transaction_state using
+    message = format('This transaction has written under another name than %L', coalesce(current_setting('unpick.principal', true), '')),
+    hint = 'Unpick undoes a transaction whole. Set unpick.principal before its first write, and commit before the next name.';
+end $$;
+
 create or replace function unpick.refuse_truncate() returns trigger language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
   raise feature_not_supported using
@@ -104,18 +111,21 @@ end $$;
 do $do$
 declare
   entry constant text := $$
-    insert into unpick.inbox (turn, xid, at, rel, role, label, receipts, statement, old, new, abridged, boot, began, old_tuple, new_tuple, shares_key)
+    insert into unpick.inbox (turn, xid, at, rel, role, label, receipts, statement, old, new, abridged, boot, began, old_tuple, new_tuple, shares_key, by_trigger)
     values (
       pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(), '0/0'),
       pg_catalog.pg_current_xact_id(), pg_catalog.clock_timestamp(), tg_relid, unpick.admitted(),
       pg_catalog.current_setting('unpick.principal', true), pg_catalog.current_setting('unpick.receipts', true),
       said, %s, pg_catalog.pg_postmaster_start_time(), pg_catalog.now(),
-      old.ctid, new.ctid, tg_nargs::boolean or nested);$$;
+      old.ctid, new.ctid, tg_nargs::boolean or nested, pg_catalog.pg_trigger_depth() operator(pg_catalog.>) 1);$$;
   body constant text := format($$
     declare
       said pg_catalog.text;
       nested pg_catalog.bool;
     begin
+      if not unpick.admits_name() then
+        perform unpick.refuse_name();
+      end if;
       get diagnostics said = pg_context;
       nested := pg_catalog.strpos(said, E'\n') operator(pg_catalog.>) 0;
       said := null;
@@ -138,6 +148,5 @@ declare
 begin
   execute format('create or replace function unpick.capture_plain() returns trigger language plpgsql security definer as %L', body);
   execute format($$create or replace function unpick.capture() returns trigger language plpgsql security definer
-    set search_path = pg_catalog, pg_temp set timezone = 'UTC' set datestyle = 'ISO' set intervalstyle = 'postgres'
-    set extra_float_digits = 3 set bytea_output = 'hex' set lc_monetary = 'C' as %L$$, body);
+    set search_path = pg_catalog, pg_temp ${PINNED} as %L$$, body);
 end $do$;

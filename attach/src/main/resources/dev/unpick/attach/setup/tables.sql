@@ -7,6 +7,9 @@ select c.oid,
   case when c.relkind = 'f' then 'it is a foreign table'
     when c.relpersistence = 'u' then 'it is unlogged'
     when exists (select from pg_depend where classid = c.tableoid and objid = c.oid and deptype = 'e')
-      then 'it belongs to an extension' end as unwatchable
+      then 'it belongs to an extension'
+    when exists (select from pg_depend where classid = n.tableoid and objid = n.oid and deptype = 'e')
+        and not exists (select from pg_inherits where inhrelid = c.oid)
+      then 'its schema belongs to an extension' end as unwatchable
 from pg_class c join pg_namespace n on n.oid = c.relnamespace
 where c.relkind in ('r', 'f') and n.nspname !~ '^(pg_.*|information_schema|unpick)$'

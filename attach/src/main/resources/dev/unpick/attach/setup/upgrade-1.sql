@@ -9,7 +9,11 @@ alter table unpick.inbox replica identity full;
 alter table unpick.inbox rename turn to former_turn;
 alter table unpick.inbox rename depth to former_depth;
 alter table unpick.inbox add turn bigint, add abridged text, add boot timestamptz, add began timestamptz;
-update unpick.inbox set turn = former_turn, statement = case when former_depth > 1 or length(statement) = 4096 then null else statement end;
+-- An entry that a dump has brought may have the xid of one that was written here since.
+update unpick.inbox set turn = former_turn,
+  boot = case when at >= pg_postmaster_start_time()
+    and xmin::text not in (select xmin::text from unpick.inbox where age(xmin) > age(xid::xid)) then pg_postmaster_start_time() end,
+  statement = case when former_depth > 1 or length(statement) = 4096 then null else statement end;
 alter table unpick.inbox alter turn set default pg_current_wal_insert_lsn() - '0/0',
   alter boot set default pg_postmaster_start_time(), alter began set default now();
 

@@ -1,4 +1,4 @@
--- Brings the tables of format 2 up to date.
+-- Brings the tables of format 2 to format 3.
 alter table unpick.inbox add old_tuple tid, add new_tuple tid, add shares_key boolean;
 alter table if exists unpick.unread add old_tuple tid, add new_tuple tid, add shares_key boolean;
 alter table unpick.rulings add whole boolean not null default false;

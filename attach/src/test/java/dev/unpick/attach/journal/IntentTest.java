@@ -3,6 +3,7 @@ package dev.unpick.attach.journal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,7 +23,8 @@ class IntentTest {
                   new Layout.Column(2, "Note", false, 0, null, null, null)),
               List.of(0),
               List.of(),
-              false));
+              false),
+          Map.of());
 
   @ParameterizedTest
   @CsvSource(

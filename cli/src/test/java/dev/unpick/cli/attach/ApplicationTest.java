@@ -177,20 +177,6 @@ class ApplicationTest extends OnPostgres {
   }
 
   @Test
-  void aNameThatALargeTransactionTakesLateRevokesAllOfIt() throws Exception {
-    attach(ITEMS);
-    shop.as(
-        "pool",
-        "begin",
-        "insert into items select generate_series(3, 1000)",
-        "set local unpick.principal = 'bot'",
-        BAD_PRICE,
-        "commit");
-    shop.revoke("bot");
-    assertThat(shop.admin.number("select count(*) from items")).isEqualTo(2);
-  }
-
-  @Test
   void aNameThatIsTooLongForAPrincipalIsBlockedToo() throws Exception {
     attach(ITEMS);
     String name = "an " + "\u00e9".repeat(200);

@@ -106,7 +106,7 @@ class MigrationsTest extends OnPostgres {
   @Test
   void anUndoCrossesANewColumnOfATableWithNoKey() throws Exception {
     attach("create table log (line text); insert into log values ('kept')");
-    shop.as("bot", "delete from log", "insert into log values ('a,1')");
+    shop.as("bot", "insert into log values ('a,1')");
     shop.admin.script("alter table log add level int");
     shop.as("clerk", "insert into log values ('a', 1)", "delete from log where level = 1");
     shop.revoke("bot");
@@ -116,14 +116,14 @@ class MigrationsTest extends OnPostgres {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"default 5", "default 5 + random()"})
-  void butTakesNoOtherRowIfThatWasFilled(String filling) throws Exception {
-    attach("create table log (line text)");
+  @ValueSource(strings = {"default 5", "default 5 + random()", ", drop other"})
+  void butTakesNoOtherRowIfThatWasFilledOrOneWasDropped(String filling) throws Exception {
+    attach("create table log (line text, other int)");
     shop.as("bot", "insert into log values ('a')");
     shop.admin.script("alter table log add level int " + filling);
-    shop.as("clerk", "insert into log values ('a', null)");
+    shop.as("clerk", "insert into log (line, level) values ('a', null)");
     shop.revoke("bot");
-    assertThat(shop.rows("log")).contains("(a,)");
+    assertThat(shop.rows("log")).hasSize(2);
     assertThat(shop.refusals()).hasSize(1);
   }
 }

@@ -19,7 +19,6 @@ class OrderOfChangesTest extends OnPostgres {
           """
           primary key | after insert  | update t set n = n + 1 where id = 9100                 | insert into t select generate_series(9000, 9100)
           primary key | after insert  | delete from t where id between 9000 and 9002           | insert into t select generate_series(9000, 9004)
-          not null    | after insert  | delete from t where id between 9000 and 9002           | insert into t select generate_series(9000, 9004)
           primary key | before insert | update t set n = 1 where id = new.id - 1               | insert into t select generate_series(9000, 10500)
           primary key | after update  | update t set n = n + 1 where id = 100                  | update t set n = 7 where id <= 100
           primary key | after delete  | insert into t select generate_series(1, 1500) where old.id = 1 | delete from t
@@ -35,6 +34,21 @@ class OrderOfChangesTest extends OnPostgres {
         """
             .formatted(key, reaction, fires));
     isUndoneAlone(statement);
+  }
+
+  @Test
+  void alsoInATableWithNoKey() throws Exception {
+    attach(
+        """
+        create table t (id int);
+        create function react() returns trigger language plpgsql as $$ begin delete from t where id < 3; return new; end $$;
+        create trigger react after insert on t for each row execute function react()
+        """);
+
+    shop.as("bot", "insert into t select generate_series(0, 4)");
+    shop.settle();
+
+    assertThat(shop.faults()).isEmpty();
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.unpick.cli.attach;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.unpick.attach.feed.Blocker;
 import dev.unpick.attach.journal.Principals;
@@ -13,7 +12,6 @@ import dev.unpick.attach.setup.Verifier;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
-import dev.unpick.testsupport.KnownBug;
 import java.io.InputStream;
 import java.sql.DriverManager;
 import java.util.List;
@@ -116,9 +114,21 @@ class OwnershipTest extends OnPostgres {
             server.newDatabase("encoding 'WIN1252' template template0"),
             "do $$ begin execute format('create table %I (id int primary key)', chr(129)); end"
                 + " $$;");
-    Sql own = shop.own();
-    Throwable failure = catchThrowable(() -> Installation.remove(own));
-    KnownBug.stillBreaks(() -> assertThat(failure).isNull());
-    assertThat(failure).hasMessageContaining("0x81");
+    Installation.remove(shop.own());
+    assertThat(shop.admin.number("select count(*) from pg_trigger")).isZero();
+  }
+
+  @Test
+  void anEntryOfThatReleaseIsNotTakenForADumpedOneWithItsXid() throws Exception {
+    try (InputStream dump = getClass().getResourceAsStream("release-0.5.0.sql")) {
+      attach(
+          new String(dump.readAllBytes(), UTF_8)
+              + """
+              reset search_path; update unpick.inbox set at = at - interval '10 years';
+              update unpick.inbox set xid = pg_current_xact_id() where xid = '751';
+              update items set stock = 1 where id = 2
+              """);
+    }
+    assertThat(shop.faults()).isEmpty();
   }
 }

@@ -263,7 +263,8 @@ class ParentsTest extends OnPostgres {
     shop.revoke("bot");
     assertThat(shop.asked("wrong-row")).hasSize(1);
 
-    shop.as("clerk", "insert into lines values (3, 1)");
+    shop.as(
+        "clerk", "update items set price = 2.50 where id = 1", "insert into lines values (3, 1)");
     shop.settle();
     assertThat(shop.asked("wrong-row")).hasSize(1);
   }
@@ -291,5 +292,25 @@ class ParentsTest extends OnPostgres {
     shop.as("clerk", "insert into items values (3, 1, 1, 'tea'); insert into lines values ('tea')");
     shop.revoke("bot");
     assertThat(shop.asked("wrong-row")).isEmpty();
+  }
+
+  @Test
+  void anUndoIsAskedIfAForeignKeyThatMustBeSoughtIsNewerThanItsTransaction() throws Exception {
+    attach(ITEMS + "alter table items add unique (note)");
+    shop.as("bot", BAD_PRICE);
+    shop.settle();
+    shop.admin.script(
+        "create table lines (id int primary key, note text references items (note) on update"
+            + " cascade)");
+    shop.as(
+        "clerk",
+        "insert into lines values (1, 'tea')",
+        "update items set note = 'chai' where id = 1");
+
+    shop.revoke("bot");
+    assertThat(shop.refusals()).singleElement().asString().contains("foreign key");
+
+    shop.sendRefused();
+    assertThat(shop.rows("items")).contains("(1,2.50,100,chai)");
   }
 }

@@ -14,8 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,8 +26,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SecondDatabaseTest extends OnPostgres {
   private static final int ROWS = 30;
   private static final int STEPS = 200;
-  private static final Pattern LACKING =
-      Pattern.compile("t\\d? (\\d+)\\S* would come back with no value");
   private static final String LONG_TEXT =
       "(select string_agg(md5(i::text), '') from generate_series(1, 300) i)";
 
@@ -90,8 +86,7 @@ class SecondDatabaseTest extends OnPostgres {
   void eachCellIsWhatTheOtherStatementsMakeIt(int seed) throws Exception {
     random.setSeed(seed);
     key = Key.values()[seed % Key.values().length];
-    // With no key, each row that both have written is in question.
-    rows = key == Key.NONE ? 4 * ROWS : ROWS;
+    rows = ROWS;
     String schema =
         "create type mood as enum ('calm', 'cross'); create table t (id int, %s%s; insert into t select generate_series(5, %d)"
             .formatted(
@@ -109,6 +104,7 @@ class SecondDatabaseTest extends OnPostgres {
       List<String> damaged = shop.rows("t");
       shop.revoke("bot");
 
+      assertThat(shop.refusals()).as(story).isEmpty();
       Set<String> asked = rowsInQuestion();
       String query = "select t::text from t where id <> all (?::int[]) order by 1";
       assertThat(shop.admin.texts(query, asked))
@@ -116,15 +112,8 @@ class SecondDatabaseTest extends OnPostgres {
           .containsExactlyElementsOf(judge.texts(query, asked));
       assertThat(asked).hasSizeLessThan(rows / 2);
 
-      if (shop.refusals().isEmpty()) {
-        shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
-        Set<String> refused = refusedRows();
-        Predicate<String> settled = row -> !refused.contains(idIn(row.substring(1)));
-        assertThat(shop.rows("t"))
-            .as(story)
-            .filteredOn(settled)
-            .isEqualTo(damaged.stream().filter(settled).toList());
-      }
+      shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+      assertThat(shop.rows("t")).as(story).isEqualTo(damaged);
       assertThat(shop.faults()).isEmpty();
     }
   }
@@ -137,6 +126,10 @@ class SecondDatabaseTest extends OnPostgres {
     for (int step = 0; step < STEPS; step++) {
       int who = random.nextInt(40);
       String statement = who == 0 ? migration() : write().replace("'calm'", calm);
+      if (key == Key.NONE && who > 0 && who < 16) {
+        // Only inserts are undone there. The clerk's rows have other numbers.
+        statement = "insert into t values (%d)".formatted(-1 - random.nextInt(ROWS));
+      }
       if (who == 0) {
         shop.admin.script(statement);
         judge.script(statement);
@@ -154,7 +147,7 @@ class SecondDatabaseTest extends OnPostgres {
   }
 
   private Set<String> rowsInQuestion() {
-    Set<String> keys = refusedRows();
+    var keys = new HashSet<String>();
     shop.asked("wrong-row").stream()
         .flatMap(decision -> decision.reads().stream())
         .filter(cell -> cell.field().equals(Change.EXISTS))
@@ -164,15 +157,6 @@ class SecondDatabaseTest extends OnPostgres {
 
   private static String idIn(String key) {
     return key.replaceFirst("(?s),.*", "");
-  }
-
-  private Set<String> refusedRows() {
-    var keys = new HashSet<String>();
-    for (String refusal : shop.refusals()) {
-      assertThat(refusal).containsPattern(LACKING);
-      LACKING.matcher(refusal).results().forEach(match -> keys.add(match.group(1)));
-    }
-    return keys;
   }
 
   private String write() {

@@ -221,6 +221,13 @@ final class Shop implements AutoCloseable {
     return decided;
   }
 
+  /** Answers all refusals at once. */
+  void sendRefused() throws SQLException {
+    List<String> ids = asked("refused").stream().map(Decision::id).toList();
+    var _ = inspect().decide(DecisionOrder.of("send", "test", ids));
+    settle();
+  }
+
   List<String> rows(String table) throws SQLException {
     return admin.texts("select t::text from " + table + " t order by 1");
   }

@@ -157,7 +157,7 @@ class TrapsTest extends OnPostgres {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"price type numeric(8, 2) using price * 2", "stock type bigint"})
+  @ValueSource(strings = {"price type numeric(8, 2) using price * 2", "stock type text"})
   void noUndoCrossesAConversion(String change) throws Exception {
     attach(ITEMS);
     shop.as("bot", BAD_PRICE);
@@ -180,8 +180,9 @@ class TrapsTest extends OnPostgres {
         alter table items rename price to cost; alter table items rename to goods
         """);
     shop.revoke("bot");
-    assertThat(shop.rows("goods")).containsExactly("(1,2.50,tea,2020-01-01)");
-    assertThat(shop.refusals()).singleElement().asString().contains("no value for since");
+    assertThat(shop.rows("goods"))
+        .containsExactly("(1,2.50,tea,2020-01-01)", "(2,3.20,bun,2020-01-01)");
+    assertThat(shop.refusals()).isEmpty();
   }
 
   @Test
@@ -373,7 +374,7 @@ class TrapsTest extends OnPostgres {
     shop.as("bot", "update state set s = 'a'");
     shop.as("clerk", "update state set s = 'c'");
     shop.revoke("bot");
-    assertThat(shop.asked("wrong-row")).hasSize(1);
+    assertThat(shop.refusals()).hasSize(1);
   }
 
   @Test

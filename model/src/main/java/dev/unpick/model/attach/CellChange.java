@@ -108,6 +108,14 @@ public record CellChange(
     return number == null ? value : number.add(amount).toPlainString();
   }
 
+  /** A number with so many decimal places, or as many more as it needs. */
+  public static @Nullable String withPlaces(@Nullable String value, int places) {
+    BigDecimal number = number(value);
+    return number == null
+        ? value
+        : number.setScale(Math.max(places, number.stripTrailingZeros().scale())).toPlainString();
+  }
+
   /** For the text of an exact number's column. */
   public static @Nullable BigDecimal number(@Nullable String text) {
     return text != null && FINITE.matcher(text).matches() ? new BigDecimal(text) : null;

@@ -90,11 +90,6 @@ public final class CellTable {
     return page.get(KNOWN) instanceof Value.Whole(long bits) && Cells.has(bits, slot % SLOTS);
   }
 
-  /** Of a row in a table with no key. */
-  public static long copies(Cells page) {
-    return page.get(FIRST + 1).count();
-  }
-
   /** Fills in what a change found, for the cells of which nothing is known yet. */
   void learn(Context context, RowChange change) {
     Row first = page(context, change, 0);
@@ -164,7 +159,9 @@ public final class CellTable {
         return held;
       }
       BigDecimal counted = BigDecimal.valueOf(page.get(counter), scale);
-      return page.has(text) ? CellChange.plus(held, counted) : counted.toPlainString();
+      return page.has(text)
+          ? CellChange.withPlaces(CellChange.plus(held, counted), scale)
+          : counted.toPlainString();
     }
 
     void set(@Nullable String value) {

@@ -20,6 +20,9 @@ public record RowChange(String table, long id, String key, Op op, List<CellChang
     DELETE,
     @JsonProperty("insert-copy")
     INSERT_COPY,
+    @JsonProperty("remove-copy")
+    REMOVE_COPY,
+    /** The same up to release 0.6.0, which compared the count with what is right. */
     @JsonProperty("delete-copy")
     DELETE_COPY,
     /** It wrote to a row that has a foreign key to this one. */

@@ -1,7 +1,6 @@
 package dev.unpick.core.attach;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import dev.unpick.core.history.Rows;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -64,37 +63,10 @@ public final class Traces {
   }
 
   /** An entry's rows, after those that they refer to, as the database then held them. */
-  public List<RowChange> withParents(Sync.Entry entry, Rows pages) {
+  public List<RowChange> withParents(Sync.Entry entry) {
     var rows = new ArrayList<>(parentsOf(entry));
-    var counts = new HashMap<RowName, Long>();
-    for (RowChange row : entry.rows()) {
-      boolean deletes = row.op() == RowChange.Op.DELETE_COPY;
-      if (!deletes && row.op() != RowChange.Op.INSERT_COPY) {
-        rows.add(row);
-        continue;
-      }
-      long copies =
-          counts.computeIfAbsent(
-              row.row(), name -> CellTable.copies(pages.get(CellTable.Page.of(name, 0).ref())));
-      counts.put(row.row(), copies + (deletes ? -1 : 1));
-      // Copies from before the installation are not counted, so this can be below one.
-      rows.add(deletes ? seeingAtLeast(Math.min(copies, 1), row) : row);
-    }
+    rows.addAll(entry.rows());
     return rows;
-  }
-
-  private static RowChange seeingAtLeast(long copies, RowChange row) {
-    CellChange count = row.cells().getFirst();
-    var seen =
-        new CellChange(
-            count.column(),
-            count.slot(),
-            count.scale(),
-            CellChange.How.SAW,
-            Long.toString(copies),
-            null,
-            null);
-    return new RowChange(row.table(), row.id(), row.key(), row.op(), List.of(seen, count));
   }
 
   private List<RowChange> parentsOf(Sync.Entry entry) {
@@ -127,6 +99,9 @@ public final class Traces {
     Known row = known.get(name);
     if (row != null && row.cells.isEmpty()) {
       row = known.get(new RowName(row.id, row.key));
+    } else if (row != null && !row.key.equals(name.key())) {
+      // It has no key, so all that counts is whether such a row should be there.
+      return new RowChange(row.table, row.id, row.key, RowChange.Op.REFER, List.of());
     }
     return row == null ? null : row.reference();
   }

@@ -348,7 +348,7 @@ public final class Reported {
       Pending request,
       long now) {
     try {
-      return run(entry, traces.withParents(entry, parts.rows()), cited, suspect, request, now);
+      return run(entry, traces.withParents(entry), cited, suspect, request, now);
     } catch (Refusal e) {
       if (e.problem() != Problem.HANDLER_FAILED) {
         throw e;

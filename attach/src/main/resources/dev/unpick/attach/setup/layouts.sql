@@ -1,0 +1,155 @@
+-- A table's columns, and whether its rows keep their meaning when those change.
+create or replace function unpick.describe(rel oid) returns jsonb language sql stable set search_path = pg_catalog, pg_temp as $$
+  with family as (select rel as oid union select relid from pg_partition_ancestors(rel)),
+  -- The keys to a parent's partitions are only on the table that declared them, whose columns may have other numbers.
+  declared as (
+    select conname, conrelid, conkey, confrelid, confkey from pg_constraint where conrelid = any (array(table family)) and contype = 'f'),
+  renumbered (conrelid, conkey, own) as materialized (
+    select conrelid, conkey, array(
+      select mine.attnum from unnest(conkey) with ordinality k (number, place)
+      join pg_attribute theirs on (theirs.attrelid, theirs.attnum) = (conrelid, number)
+      join pg_attribute mine on (mine.attrelid, mine.attname) = (rel, theirs.attname) order by place)
+    from declared group by conrelid, conkey),
+  foreign_keys as (
+    select distinct on (confrelid, confkey, own) conname, confrelid, confkey, own as conkey
+    from declared join renumbered using (conrelid, conkey)
+    order by confrelid, confkey, own, conrelid <> rel, conname)
+  select jsonb_build_object(
+    'name', (select t.names[1] from (${TABLES}) t where t.oid = rel),
+    'aliases', array(select relname from pg_class join family using (oid) order by 1),
+    'columns', array(
+      select jsonb_build_object('slot', attnum - 1, 'name', attname, 'generated', attgenerated <> '', 'type', base::int8,
+        'scale', case when base in ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) then 0
+          when base = 'numeric'::regtype then case when (modifier - 4) & 2047 <= 18 then (modifier - 4) & 2047 else -1 end end)
+        || case when modifier >= 0 then jsonb_build_object('modifier', modifier) else '{}' end
+        || case when base = 'numeric'::regtype and (modifier - 4) & 2047 between 19 and 1000
+          then jsonb_build_object('places', (modifier - 4) & 2047) else '{}' end
+        || case when t.typnamespace = 'pg_catalog'::regnamespace then '{}' else (
+          with recursive within (type) as (
+            select atttypid
+            union select unnest(array[w.typbasetype, w.typelem]
+                || array(select a.atttypid from pg_attribute a where a.attrelid = w.typrelid and a.attnum > 0)
+                || array(select rngsubtype from pg_range where w.oid in (rngtypid, rngmultitypid)))
+              from within join pg_type w on w.oid = type)
+          select jsonb_strip_nulls(jsonb_build_object(
+            'labels', (select jsonb_agg(enumlabel order by enumsortorder, enumlabel) from pg_enum where enumtypid in (table within)),
+            'attributes', (select jsonb_agg(a.attnum order by a.attnum) from within join pg_type w on w.oid = type
+              join pg_attribute a on a.attrelid = w.typrelid and a.attnum > 0 and not a.attisdropped)))) end
+      from pg_attribute join pg_type t on t.oid = atttypid,
+        lateral (select coalesce(nullif(typbasetype, 0), atttypid), greatest(atttypmod, typtypmod)) b (base, modifier)
+      where attrelid = rel and attnum > 0 and not attisdropped order by attnum),
+    'key', array(select unnest(conkey) - 1 from pg_constraint where conrelid = rel and contype = 'p'),
+    'parents', array(
+      -- This runs for each pair of partitions, so it cannot afford to get the name from tables.sql.
+      select jsonb_build_object('name', (
+          select case nspname when 'public' then '' else nspname || '.' end || relname
+          from pg_class c join pg_namespace n on n.oid = relnamespace where c.oid = f.confrelid))
+        || case when f.confkey @> p.conkey and not exists (
+            select from pg_attribute
+            join (select attnum, atttypid from pg_attribute where attrelid = rel) own (number, type) on number = f.conkey[array_position(f.confkey, attnum)]
+            where attrelid = f.confrelid and attnum = any (p.conkey) and (not (select collisdeterministic from pg_collation where oid = attcollation)
+              or own.type <> atttypid and own.type <> all ('{int2,int4,int8,text,varchar}'::regtype[])
+              or atttypid <> all ('{bool,int2,int4,int8,text,varchar,uuid,bytea,date,timestamp,timestamptz}'::regtype[])))
+          then jsonb_build_object('slots', array(select f.conkey[array_position(f.confkey, k)] - 1 from unnest(p.conkey) k))
+          else jsonb_build_object('slots', array(select unnest(f.conkey) - 1), 'sought', array(select unnest(f.confkey) - 1)) end
+      from foreign_keys f left join pg_constraint p on p.conrelid = f.confrelid and p.contype = 'p'
+      where (select relkind from pg_class where oid = f.confrelid) = 'r' order by f.conname),
+    'reacts', exists (select from pg_rewrite where ev_class = rel) or exists (
+      select from pg_trigger where tgrelid = rel and not tgisinternal and tgtype & 16 <> 0 and tgname !~ '^[!~]unpick'))
+$$;
+
+-- Whether every value of a column means the same in its next form. In a name, it must read the same too.
+create or replace function unpick.keeps_values(a jsonb, b jsonb, names_rows boolean, rewritten boolean, restored boolean)
+returns boolean language sql stable set search_path = pg_catalog, pg_temp as $$
+  select case
+    when a -> 'generated' <> b -> 'generated' or a -> 'attributes' <> b -> 'attributes' then false
+    when scale >= 0 and b ->> 'scale' is not null then
+      next_scale = scale or next_scale > scale and not names_rows or next_scale < 0 and not b ? 'modifier'
+    when rewritten and a -> 'modifier' is distinct from b -> 'modifier' then false
+    else types[1] = types[2] and a -> 'scale' = b -> 'scale'
+      or types <@ '{text,varchar}'::regtype[]::oid[] or types <@ '{_text,_varchar}'::regtype[]::oid[]
+      or types <@ '{_int2,_int4,_int8}'::regtype[]::oid[]
+      -- A restore gives the table and the users' own types new oids.
+      or restored and least(types[1]::bigint, types[2]::bigint) >= 16384 end
+  from (select (a ->> 'scale')::int, (b ->> 'scale')::int, array[(a ->> 'type')::oid, (b ->> 'type')::oid]) parts (scale, next_scale, types)
+$$;
+
+-- Whether what is known of a table's rows ends with its earlier layout.
+create or replace function unpick.ends_generation(earlier unpick.layouts, described jsonb, rewritten boolean)
+returns boolean language sql stable set search_path = pg_catalog, pg_temp as $$
+  select earlier.id is null or earlier.body -> 'key' <> described -> 'key'
+    or earlier.oid <> earlier.rel and exists (
+      select from unnest('{$.columns.slot,$.columns.name}'::jsonpath[]) path
+      where jsonb_path_query_array(earlier.body, path) <> jsonb_path_query_array(described, path))
+    -- A row with no key goes by its values, so it outlasts only a new column that is null.
+    or described -> 'key' = '[]' and (
+      not jsonb_path_query_array(earlier.body, '$.columns.slot') <@ jsonb_path_query_array(described, '$.columns.slot')
+      or exists (select from pg_attribute where attrelid = earlier.rel and attnum > 0 and not attisdropped and (atthasmissing or rewritten)
+        and not jsonb_path_query_array(earlier.body, '$.columns.slot') @> to_jsonb(attnum - 1)))
+    or exists (
+      select from jsonb_array_elements(earlier.body -> 'columns') a join jsonb_array_elements(described -> 'columns') b on a -> 'slot' = b -> 'slot',
+        lateral (select described -> 'key' = '[]' or described -> 'key' @> (b -> 'slot')) k (names_rows)
+      where not unpick.keeps_values(a, b, names_rows, rewritten, earlier.oid <> earlier.rel)
+        or not b -> 'labels' @> (a -> 'labels') and (names_rows
+          or jsonb_array_length(a -> 'labels') <> jsonb_array_length(b -> 'labels')
+          or (select typtype from pg_type where oid = (b ->> 'type')::oid) <> 'e')
+        -- A renamed value is followed, for as long as no label has meant two.
+        or exists (
+          select from jsonb_array_elements(b -> 'labels') label, unpick.layouts l, jsonb_array_elements(l.body -> 'columns') c
+          where not a -> 'labels' @> label and (l.rel, l.generation, c -> 'slot') = (earlier.rel, earlier.generation, b -> 'slot')
+            and c -> 'labels' @> label))
+$$;
+
+-- By slot, what every row holds in each column that has just been added without a rewrite.
+create or replace function unpick.fillings(earlier unpick.layouts) returns jsonb language sql stable
+set search_path = pg_catalog, pg_temp ${PINNED} as $$
+  select jsonb_object_agg(attnum - 1, array_to_string(attmissingval, '')) from pg_attribute
+  where attrelid = earlier.rel and attnum > 0 and not attisdropped and attgenerated = ''
+    and not jsonb_path_query_array(earlier.body, '$.columns.slot') @> to_jsonb(attnum - 1)
+$$;
+
+-- Whether the statement that is changing a column's type is seen to have no USING, but for a plain cast.
+create or replace function unpick.only_casts(callers text) returns boolean language sql stable set search_path = pg_catalog, pg_temp as $$
+  select strpos(callers, E'\nSQL function') = 0 and said is not null and regexp_count(said, '\musing\M') = (
+      select count(*) from regexp_matches(said,
+        $r$\m(?:alter|column) ("[^"]+"|\w+) (?:set data )?type ([\w ]+(?:\([\d, ]+\))?) using ("[^"]+"|\w+)(?: ?:: ?([\w ]*\w(?:\([\d, ]+\))?))? ?(?=[,;"']|$)$r$, 'g') part
+      where part[1] = part[3] and (part[4] is null or part[4] = part[2]))
+  from substring(regexp_replace(lower(concat(current_query(), ';', callers)), '\s+', ' ', 'g') from '\malter\M.*') said
+$$;
+
+-- Notes a table's columns if they have changed. See unpick.watch for the causes.
+create or replace function unpick.note_layout(target regclass, cause text) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  described jsonb;
+  earlier unpick.layouts;
+  ends boolean;
+  next_id bigint;
+begin
+  for locked in 0..1 loop
+    described := unpick.describe(target);
+    select * into earlier from unpick.layouts where rel = target and not dropped order by id desc limit 1;
+    -- A key that is dropped is usually about to be added again. An undo finds out if it has been broken.
+    if described -> 'key' = '[]' and cause <> 'installation' and earlier.oid = target and earlier.body -> 'key' <@ (
+        select jsonb_agg(attnum - 1) from pg_attribute where attrelid = target and attnum > 0 and attnotnull) then
+      described := jsonb_set(described, '{key}', earlier.body -> 'key');
+    end if;
+    exit when locked = 1 or described = earlier.body;
+    -- A change to one of its types must not pass a migration of the table that is yet to commit.
+    execute format('lock table only %s in access share mode', target);
+  end loop;
+  if cause <> 'conversion' and described = earlier.body and earlier.oid = target then
+    return;
+  end if;
+  ends := cause = 'conversion' or unpick.ends_generation(earlier, described, cause = 'rewrite');
+  -- Ids follow the time, so that no later installation repeats one.
+  loop
+    select greatest(extract(epoch from clock_timestamp()) * 1e6, max(id) + 1) into next_id from unpick.layouts;
+    insert into unpick.layouts (id, rel, oid, generation, body, filled)
+      values (next_id, target, target, case when ends then next_id else earlier.generation end, described,
+        case when cause = 'migration' and not ends then unpick.fillings(earlier) end)
+      on conflict do nothing;
+    exit when found;
+  end loop;
+  perform unpick.mark('layout', next_id);
+end $$;
