@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a range of seeds, each on a thread of its own. */
 final class Campaign {
@@ -55,6 +56,7 @@ final class Campaign {
   private boolean onlyLosses;
   private boolean onlyPayments;
   private boolean onlyMistakes;
+  private @Nullable Consumer<String> trace;
   private long finished;
   private long failures;
 
@@ -109,6 +111,12 @@ final class Campaign {
   /** Gives every seed its run in which orders are taken back at once, and no other. */
   Campaign onlyMistakes() {
     onlyMistakes = true;
+    return this;
+  }
+
+  /** Has each run but the one about money tell what happens in it. */
+  Campaign traced(Consumer<String> out) {
+    trace = out;
     return this;
   }
 
@@ -167,11 +175,19 @@ final class Campaign {
         : new Simulation(seed, features).run();
   }
 
+  private Coverage play(long seed, Set<Feature> features) {
+    if (trace == null || features.contains(Feature.PAYMENTS)) {
+      return playRun(seed, features);
+    }
+    trace.accept("A run with " + features);
+    return new Simulation(seed, features).traced(trace).run();
+  }
+
   private void play(long seed) {
     Coverage coverage = Coverage.NONE;
     for (Set<Feature> features : runsOf(seed)) {
       try {
-        coverage = coverage.plus(playRun(seed, features));
+        coverage = coverage.plus(play(seed, features));
         if (Simulation.runsOf(seed).contains(features)) {
           WorkIsLinear.checkSome(seed, features);
         }
@@ -208,7 +224,8 @@ final class Campaign {
               + seed
               + (onlyOutages ? " --outages" : onlyOvertaking ? " --overtaking" : "")
               + (onlyLosses ? " --losses" : "")
-              + (onlyPayments ? " --payments" : "");
+              + (onlyPayments ? " --payments" : "")
+ + (onlyMistakes ? " --mistakes" : "");
       failed.put(seed, new Failure(seed, checker, detail + "\n  features: " + features, repeat));
     }
   }

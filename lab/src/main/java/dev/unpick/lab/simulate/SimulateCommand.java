@@ -44,6 +44,9 @@ public final class SimulateCommand extends TerminalCommand {
   @Option(names = "--mistakes", description = "Play only runs that take orders back at once.")
   private boolean mistakes;
 
+  @Option(names = "--trace", description = "Tell what happens in the runs of one seed.")
+  private boolean trace;
+
   private Campaign campaign() {
     var all = new Campaign(firstSeed, seeds, maxFailures);
     if (outages) {
@@ -63,7 +66,11 @@ public final class SimulateCommand extends TerminalCommand {
     if (seeds < 1 || threads < 1 || maxFailures < 1) {
       throw new CommandFailure("--seeds, --threads and --max-failures must be 1 or more");
     }
-    Campaign.Result result = campaign().run(threads, terminal::progress);
+    if (trace && seeds > 1) {
+      throw new CommandFailure("--trace needs --seeds 1");
+    }
+    Campaign campaign = trace ? campaign().traced(terminal::say) : campaign();
+    Campaign.Result result = campaign.run(threads, terminal::progress);
     int shown = 0;
     for (Campaign.Failure failure : result.failed()) {
       String detail = failure.detail();

@@ -19,7 +19,9 @@ import dev.unpick.testkit.MemoryCluster;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -76,6 +78,7 @@ final class Simulation {
   /** Whether a loss may have yet to be noticed, or redone. */
   private boolean recovering;
 
+  private Optional<Trace> trace = Optional.empty();
   private long publishedInOutages;
   private long handlerSteps;
   private long allowedSteps = SPARE_STEPS;
@@ -211,10 +214,22 @@ final class Simulation {
         usual.retention(),
         tiny ? dice.oneOf(1, 2, 8) : usual.cacheEntries(),
         dice.oneOf(1, 2, 8, usual.sliceSteps()),
-        () -> handlerSteps++);
+        this::handlerStep);
+  }
+
+  /** Has the run tell what happens in it. */
+  Simulation traced(Consumer<String> out) {
+    trace = Optional.of(new Trace(cluster, repairs, out));
+    return this;
+  }
+
+  private void handlerStep() {
+    handlerSteps++;
+    trace.ifPresent(Trace::handlerStep);
   }
 
   private void ordered(Control order) {
+    trace.ifPresent(it -> it.ordered(order));
     outages.ordered();
     if (order instanceof Control.Revoke revoke) {
       revoke.revocations().forEach(it -> everNamed.add(it.principal()));
@@ -223,6 +238,7 @@ final class Simulation {
   }
 
   private void answered(Checker.Exchange exchange) {
+    trace.ifPresent(it -> it.answered(exchange));
     checkers.forEach(checker -> checker.answered(exchange));
     if (exchange.command() instanceof Command.Invoke
         && exchange.reply() instanceof Reply.Refused refusal
@@ -233,6 +249,7 @@ final class Simulation {
 
   private void sent(int from, int to, byte[] message) {
     Envelope envelope = Envelope.CODEC.decode(message);
+    trace.ifPresent(it -> it.sent(from, envelope));
     checkers.forEach(checker -> checker.sent(from, to, envelope));
     if (features.contains(Feature.STRAY_HINTS) && !faults.isStopped()) {
       strayHints.imitate(from, to, envelope);
@@ -240,6 +257,7 @@ final class Simulation {
   }
 
   private void committed(int group, Batch batch) {
+    trace.ifPresent(it -> it.committed(group, batch));
     if (handlerSteps > allowedSteps) {
       throw new Violation(
           EverythingEnds.class, "The work has no bound, at " + cluster.timeline().now() + repairs);
@@ -267,6 +285,7 @@ final class Simulation {
    * noticed.
    */
   private void wentBack(Group group) {
+    trace.ifPresent(it -> it.wentBack(group.number()));
     if (group.number() == Catalog.COORDINATOR) {
       repairs.wentBack();
     } else {
