@@ -225,7 +225,7 @@ final class Campaign {
               + (onlyOutages ? " --outages" : onlyOvertaking ? " --overtaking" : "")
               + (onlyLosses ? " --losses" : "")
               + (onlyPayments ? " --payments" : "")
- + (onlyMistakes ? " --mistakes" : "");
+              + (onlyMistakes ? " --mistakes" : "");
       failed.put(seed, new Failure(seed, checker, detail + "\n  features: " + features, repeat));
     }
   }

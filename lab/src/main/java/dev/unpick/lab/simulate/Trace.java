@@ -132,6 +132,7 @@ final class Trace {
   }
 
   private void say(String event) {
-    out.accept(String.format(Locale.ROOT, "%10.6f %s", (cluster.timeline().now() - start) / 1e6, event));
+    out.accept(
+        String.format(Locale.ROOT, "%10.6f %s", (cluster.timeline().now() - start) / 1e6, event));
   }
 }

@@ -29,4 +29,10 @@ final class WorkIsLinearTest {
     assertThat(violations).allMatch(it -> it.contains("with a longer history"));
     KnownBug.stillBreaks(() -> assertThat(violations).isEmpty());
   }
+
+  /** In this seed a scout's predictions cover a stretch in which two hot keys feed each other. */
+  @Test
+  void damageThatAScoutHasNotForeseenIsPaced() {
+    assertThat(new Campaign(711723413083L, 1, 1).run(1, _ -> {}).failed()).isEmpty();
+  }
 }

@@ -36,6 +36,10 @@ final class Scouting {
   private Position dismissed = Position.START;
 
   private Position predictedThrough = Position.START;
+
+  /** Watches the visits that predictions let run ahead. It narrows only if they are wasted. */
+  private RunAheadWindow predictedPace;
+
   private Position hold = Position.END;
   private Position safe = Position.START;
   private long heardAt;
@@ -56,6 +60,7 @@ final class Scouting {
     this.surveys = surveys;
     this.signs = signs;
     this.pace = pace;
+    predictedPace = new RunAheadWindow(parts.settings().sliceSteps());
     this.tallies = tallies;
     this.queuedFrom = queuedFrom;
   }
@@ -99,9 +104,20 @@ final class Scouting {
       pace.began(position);
     } else if (!predicted && pace.visited(position)) {
       signs.stuck();
+    } else if (predicted && complete && followed == null) {
+      watchPredicted(position);
     }
     if (followed != null || (signs.isChain() && !predicted)) {
       hold = Position.min(hold, Position.max(position, predictedThrough));
+    }
+  }
+
+  /** A scout foresees only its own chain. Other damage in the same stretch must be paced. */
+  private void watchPredicted(Position position) {
+    predictedPace.visited(position);
+    if (predictedPace.width() != RunAheadWindow.FREE) {
+      predictedPace = new RunAheadWindow(parts.settings().sliceSteps());
+      predictedThrough = Position.START;
     }
   }
 

@@ -1,0 +1,22 @@
+# Two seeds that were right, but slow
+
+Both stood after [the checks of 0.6.0](checks-of-0.6.0.md). A failing seed said only where it had stopped, so we first built `lab simulate --trace`.
+
+## 711723413083: predictions switched the pacing off
+
+The trace showed 71,419 handler steps in a tenth of a second, all in one partition, while its low mark gained 0.9 s.
+
+Our first guess was that the run-ahead window did not narrow. It had: it was at its least, eight positions. But it had seen only 907 of the visits. The other 102,395 lay below the point that a scout had predicted up to.
+Such visits were neither bounded nor counted, since a prediction is seldom wrong. Here none was. But the scout foresees only its own chain, and two hot keys fed each other in the same stretch, so each message undid all the run-ahead.
+
+| Option | Verdict |
+|---|---|
+| Count predicted visits in the one window | Not tried. Their first pass repeats what was drafted before the scout, so a sound scout would narrow it |
+| **Watch them in a second window, and end the exemption once that narrows** | The stretch takes about 20,000 steps. It had passed 140,000 when the bound stopped it. The guesses stay |
+
+## 603456003818: a replay that is no quicker than the traffic
+
+It is not fixed. One partition has all the work, under endless traffic and slow links, and a dozen repairs wait their turns. The trace shows its low mark a steady 14 s behind the clock for ten seconds:
+the replay covers one second of history in one second. Each repair must replay what arrived during the earlier ones, so they take 1.4, 13 and over 35 s. Wide fences hold the traffic back, and each does end.
+
+The bound is the speed of one key's replay, which also [refuses writes to a hot row](bugs/K46-rejections-wait.md). We did not find out which wait in that seed sets the speed.
