@@ -5,4 +5,4 @@
 - **Cause.** `deployed.json` went with the disk. The node's turn to restart never came, and leaderships returned to it meanwhile.
 - **Fix.** A node leads no partition until it has the topology, and no group while that names a deployment which it has missed. It restarts out of turn, and meanwhile refuses unknown names as retryable.
 - **Test.** `GroupsTest.aNodeThatLacksADeploymentLeadsNothing` and `RolloutTest.aNodeThatMissedADeploymentRestartsOutOfTurn`.
-- **Limit.** By reading, a node that was dead during a deployment and kept its disk may lead until it hears of the later topology. That is about a second, if it reaches any informed node.
+- **Limit.** By reading, a node that was dead during a deployment and kept its disk may lead until it hears of the later topology. That is about a second, if it reaches any informed node. Since [the gate](../effect-gate.md) it sends no outside effect meanwhile.

@@ -5,4 +5,4 @@
 - **Cause:** Only a resume told the outbox and the inbox.
 - **Fix:** `Recovery.raise` does, for every loss.
 - **Test:** `DoubtPassesOnTest.norDoesAnUnfinishedEffect_ifOnlyAPeerShowsTheLoss`, and the test of N1308.
-- **Cost and limits:** An effect that is due before any peer has spoken still leaves.
+- **Cost and limits:** An effect that is due before any peer has spoken still left, until [the gate](../effect-gate.md).

@@ -16,5 +16,5 @@ refunded unasked. After `lost`, the report of a step that had been dropped was i
 **Left.** A node that is paused between its last check and the final dot still sends the mail when it wakes. No sender can rule that out: the check and the write are two steps, a pause has no bound, and SMTP has no token that a server could refuse.
 To the recipient it is the same as a mail that the server had accepted and queued, which is what `outcome-unknown` warns of.
 
-**Checked again.** A deadline in the kernel would close the gap for a paused process, but not for a paused machine, or for a dot that TCP delivers late. In one history the dot is held up on its way, and in the other it was never written.
+**Checked again,** and [filed as impossible](../what-replicas-cannot-know.md). A deadline in the kernel would close the gap for a paused process, but not for a paused machine, or for a dot that TCP delivers late. In one history the dot is held up on its way, and in the other it was never written.
 Unpick's record is the same in both, for any length of time, and only the server could tell them apart. So a person is asked, and is asked again if the mail arrives after `lost`.

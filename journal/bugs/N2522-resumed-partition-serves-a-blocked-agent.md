@@ -6,4 +6,4 @@
 - **Fix.** After a loss a partition serves nobody until the coordinator has directed it (`LastLoss.awaitsBlocks`). Its peers' word is not enough, since they may have lost the same.
 - **Cost.** A resumed partition is `unavailable` while it cannot reach the coordinator.
 - **Test.** `PartitionGoesBackTest.oneThatHasLostARevocationServesNobodyUntilItHearsOfItAgain`. Both cases failed before.
-- **Not covered,** by reading: a second loss while the first one's question is open, if the leader changes again before any directive. Nothing stored tells that from a loss that has been redone.
+- **Fixed later** by [the gate](../effect-gate.md) (`norAfterASecondLossAndAnElection`): a second loss while the first one's question is open, if the leader changes again before any directive. Nothing stored tells that from a loss that has been redone.

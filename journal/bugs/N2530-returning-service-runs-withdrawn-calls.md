@@ -1,6 +1,6 @@
 # N2530: A returning service sends the effects of calls that a repair has withdrawn
 
-**Open.** Found in an outside check of the core, by a model, on real nodes.
+**Fixed** by [the gate](../effect-gate.md). Found in an outside check of the core, by a model, on real nodes.
 
 **How it shows.** A revoked agent's 1,000 calls wait for a service that is away. On its return 430 and 470 of their effects left after a pause, and 30 after a kill. Each is then compensated, or awaits a decision.
 
@@ -11,4 +11,4 @@
 Two other ways were only reasoned about. The sender could hold its calls until the withdrawals are acknowledged, but a paused node has them in its sockets already, and calls would need the coordinator.
 The receiver could hold late calls' effects until every open draft has passed their callers. That needs a new stage in the outbox, and a paused node does not know that a draft is open.
 
-**Test.** `CallsInAnOutageTest.aReturningServiceSendsNothingForACallThatAPlanHasWithdrawn` is expected to fail.
+**Test.** `CallsInAnOutageTest.aReturningServiceSendsNothingForACallThatAPlanHasWithdrawn`, and the three after it.

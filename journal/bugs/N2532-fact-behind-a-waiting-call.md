@@ -1,6 +1,6 @@
 # N2532: A fact behind a waiting call is recorded on changed values, unasked
 
-**Open.** Found in an outside check of the core, by a model, on real nodes.
+**Fixed:** the repair [asks about the fact](../effect-gate.md#facts-behind-a-corrected-call). Found in an outside check of the core, by a model, on real nodes.
 
 **How it shows.** A call waits for a look-up while a repair changes its input. It then runs as corrected, and calls a fact, which records the new value with no decision. If the order is taken back, the fact keeps that value and awaits one.
 
@@ -9,4 +9,4 @@
 **The attempt.** Waiting calls were only withdrawn, and never corrected. That mended the case. But a repair could no longer end while such a call waits, and `OutagesTest.aRepairEndsThoughAnAmendedCallWaitsToLookUpItsCallersRow` failed.
 Going by the declared calls would do the same to every handler that declares none.
 
-**Test.** `CallsInAnOutageTest.aFactBehindAWaitingCallGetsNoOtherValueUnasked` is expected to fail.
+**Test.** `CallsInAnOutageTest.aFactBehindAWaitingCallGetsNoOtherValueUnasked` now demands that question.

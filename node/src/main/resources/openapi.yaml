@@ -999,6 +999,20 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/admin/skip-backup:
+    post:
+      operationId: skipBackup
+      summary: Let groups that have rebooted go on without the backup's answer
+      description: It is the operator's word that no disk is from a snapshot, and holds for this reboot only. The answer has the coordinator's replicas.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/admin/choose:
     post:
       operationId: choose

@@ -334,6 +334,7 @@ class ContractTest {
     JsonNode refusal = exchange(operator, "resume", "1", "{'gone':['n1'],'reason':'r'}");
     assertThat(refusal.path("status").asInt()).isBetween(400, 409);
     assertThat(exchange(operator, "found", "", "{'reason':'r'}").toString()).contains("already");
+    call(operator, "skipBackup", "", "{'reason':'r'}");
     assertThat(call(operator, "choose", "", "{'winners':['n1'],'reason':'r'}").path("groups"))
         .isEmpty();
     assertThat(exchange(operator, "choose", "", "{'winners':['n9'],'reason':'r'}").toString())

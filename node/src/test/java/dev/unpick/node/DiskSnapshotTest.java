@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.backup.Backup;
 import dev.unpick.backup.Incarnation;
 import dev.unpick.node.config.LayoutRecord;
+import dev.unpick.node.config.NodeSpec;
 import dev.unpick.replication.disk.Mark;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** To a node, a snapshot of its whole disk is a reboot. Only the backup can tell them apart. */
 @Timeout(180)
@@ -20,8 +25,8 @@ class DiskSnapshotTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void writesThatOnlyTheBackupHasAreALoss(boolean rolledBack) throws Exception {
+  @CsvSource({"true, 0", "false, 0", "true, 12"})
+  void writesThatOnlyTheBackupHasAreALoss(boolean rolledBack, int secondsLate) throws Exception {
     Path place = Files.createDirectory(folder.resolve("backup"));
     try (var shop = new ShopCluster(folder, 1, "backup: {url: backup}").start();
         Backup backup = Backup.open(place.toString())) {
@@ -45,22 +50,60 @@ class DiskSnapshotTest {
         Files.move(data, folder.resolve("lost"));
         Files.move(snapshot, data);
       }
-      for (int group = 0; group < shop.cluster.groups().size(); group++) {
-        Path log = LayoutRecord.replicaFolder(data, group).resolve("raft");
-        Files.delete(log.resolve("original"));
-        try (var mark = new Mark(Mark.defaultFolder(), log)) {
-          mark.erase();
-        }
-      }
-
-      // Its share is mounted a moment late.
+      reboot(shop);
+      // Its share is mounted late.
       Path unmounted = Files.move(place, folder.resolve("unmounted"));
       shop.start("n1");
+      Thread.sleep(Duration.ofSeconds(secondsLate));
       Files.move(unmounted, place, StandardCopyOption.REPLACE_EXISTING);
 
       assertThat(NewDisksTest.sell(shop)).isEqualTo(rolledBack ? 2 : 3);
       String questions = shop.awaitAnswer(0, "/v1/questions", rolledBack ? "history-lost" : "\\[");
       assertThat(questions.contains("history-lost")).isEqualTo(rolledBack);
+    }
+  }
+
+  @Test
+  void onlyARebootWaitsForTheBackup_untilAnOperatorVouchesForTheDisks() throws Exception {
+    Path place = Files.createDirectory(folder.resolve("backup"));
+    try (var shop = new ShopCluster(folder, 3, "backup: {url: backup}").start()) {
+      List<String> nodes = List.of("n1", "n2", "n3");
+      NewDisksTest.sell(shop);
+      nodes.forEach(shop::stop);
+      Files.move(place, folder.resolve("gone"));
+      Files.createFile(place);
+      for (String node : nodes) {
+        shop.start(node);
+      }
+      assertThat(NewDisksTest.sell(shop)).isEqualTo(2);
+
+      nodes.forEach(shop::stop);
+      reboot(shop);
+      // A second start has marks again, and must not pass for the backup's answer.
+      for (int start = 0; start < 2; start++) {
+        for (String node : nodes) {
+          shop.start(node);
+        }
+        shop.awaitAnswer(0, "/v1/admin/groups/1", "waits for the backup");
+        shop.awaitAnswer(0, "/v1/admin/groups/0", "waits for the backup");
+        nodes.stream().limit(start == 0 ? 3 : 0).forEach(shop::stop);
+      }
+
+      assertThat(NewDisksTest.order(shop, "skip-backup", "").statusCode()).isEqualTo(200);
+      assertThat(NewDisksTest.sell(shop)).isEqualTo(3);
+      assertThat(shop.awaitAnswer(0, "/v1/questions", "\\[")).doesNotContain("history-lost");
+    }
+  }
+
+  private static void reboot(ShopCluster shop) throws IOException {
+    for (NodeSpec node : shop.cluster.nodes()) {
+      for (int group = 0; group < shop.cluster.groups().size(); group++) {
+        Path log = LayoutRecord.replicaFolder(node.data(), group).resolve("raft");
+        Files.delete(log.resolve("original"));
+        try (var mark = new Mark(Mark.defaultFolder(), log)) {
+          mark.erase();
+        }
+      }
     }
   }
 }

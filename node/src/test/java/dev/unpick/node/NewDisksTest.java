@@ -169,7 +169,7 @@ class NewDisksTest {
         .containsIgnoringCase("\"state\":\"lost\"");
   }
 
-  private static HttpResponse<String> order(ShopCluster shop, String path, String members)
+  static HttpResponse<String> order(ShopCluster shop, String path, String members)
       throws Exception {
     String body = "{" + members + " \"reason\": \"A test\"}";
     return shop.send(shop.token("olga", Role.OPERATOR), "POST", "/v1/admin/" + path, body);

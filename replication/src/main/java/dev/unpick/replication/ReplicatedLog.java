@@ -57,12 +57,8 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Whether its fellows' disks have lately been much quicker. */
   boolean hasSlowDisk();
 
-  /**
-   * Zero, unless the group has gone on while most voters were empty, restored or gone. Then
-   * committed entries may be lost after those of the terms up to this one. Each leader is told by
-   * its voters. It never blocks.
-   */
-  long doubtedTerm();
+  /** It never blocks. */
+  Doubts doubts();
 
   /** Reads the saved entries after an index, committed or not, on this thread. */
   void readAfter(long index, Reader reader);

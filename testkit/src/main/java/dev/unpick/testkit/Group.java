@@ -43,6 +43,8 @@ public final class Group {
   private long lineage;
   private long skewMicros;
   private long storeReads;
+  private @Nullable Long knownDeployment;
+  private boolean rebooted;
   private boolean electionsHeld;
   private boolean commitsHeld;
   private boolean repairHeld;
@@ -144,6 +146,11 @@ public final class Group {
                         wallClock(),
                         workers);
                 machine.resumed(lineage, wallClock());
+                machine.checkDeploymentsWith(
+                    it -> knownDeployment == null || it == knownDeployment);
+                if (rebooted) {
+                  machine.rebooted();
+                }
                 return machine;
               });
     }
@@ -160,6 +167,17 @@ public final class Group {
       leader.end();
       leader = null;
     }
+  }
+
+  /** Cuts the power of all its machines. The group stays down until {@link #start}. */
+  public void reboot() {
+    stop(0);
+    rebooted = true;
+  }
+
+  /** Its nodes know of the deployment with this serial, and of no other. */
+  public void knowDeployment(long serial) {
+    knownDeployment = serial;
   }
 
   /** Kills the leader, with all that it had not committed, and elects another. */
@@ -314,6 +332,7 @@ public final class Group {
           "%s proposed batch %d after %d, but the log ends at %d"
               .formatted(this, batch.id(), batch.follows(), store.lastBatch()));
     }
+    rebooted = false;
     log.add(batch);
     commitTimes.add(commitClock.next(wallClock()));
     cluster.committed(number, batch);

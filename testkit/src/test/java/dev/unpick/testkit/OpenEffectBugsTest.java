@@ -23,19 +23,6 @@ final class OpenEffectBugsTest {
       EffectKind.through("provider", "payment", Pay.class).deduplicatedFor(Duration.ofDays(1));
 
   @Test
-  void aClockThatStoodStillInAnOutageDoublesNoPayment() {
-    TestCluster unpick = payWithNoAnswer();
-
-    unpick.cluster().groups().forEach(group -> group.stop(0));
-    unpick.cluster().timeline().jump(Duration.ofDays(2));
-    unpick.cluster().groups().forEach(group -> group.skew(Duration.ofDays(-2)));
-    unpick.cluster().groups().forEach(Group::start);
-    unpick.cluster().timeline().runFor(Duration.ofMinutes(2));
-
-    KnownBug.stillBreaks(() -> assertThat(unpick.receivers().sent(payment)).hasSize(1));
-  }
-
-  @Test
   void norDoesAnUntrueAnswerThatItWasLost() {
     TestCluster unpick = payWithNoAnswer();
     unpick.cluster().timeline().jump(Duration.ofHours(2));

@@ -3,6 +3,7 @@ package dev.unpick.core;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * The leader's side of one group. It has no threads, sockets, files or clocks: one thread of its
@@ -20,6 +21,18 @@ public interface Machine {
    * left.
    */
   default void resumed(long lineage, long now) {}
+
+  /**
+   * Says that all of the group's machines have rebooted since its last batch, so that their clocks
+   * may have missed any amount of time. The host calls it at the start.
+   */
+  default void rebooted() {}
+
+  /**
+   * Takes a test of whether this node may send under a deployment, by its serial. A host with
+   * deployments calls it at the start.
+   */
+  default void checkDeploymentsWith(LongPredicate runs) {}
 
   /** Spares it asking every partition who is revoked. A host calls it at the start, if at all. */
   default void gossipWith(GossipPeers peers) {}

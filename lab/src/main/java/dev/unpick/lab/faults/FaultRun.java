@@ -223,7 +223,7 @@ final class FaultRun implements AutoCloseable {
     commander.audit(repairs);
     reportRepairs(repairs);
     figures.put("drained_s", board.longestSeconds());
-    OutsideDecisions.judge(bed.inspector(), logbook);
+    OutsideDecisions.judge(bed.inspector(), machines != null && machines.hadBlackout(), logbook);
     Costs.judge(bed.inspector(), repairs, logbook);
     WaitingEffects.of(bed.inspector(), repairs)
         .needless()

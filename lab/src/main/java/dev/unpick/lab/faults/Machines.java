@@ -30,6 +30,7 @@ final class Machines implements AutoCloseable {
   private final Thread onExit = new Thread(() -> spares.values().forEach(LocalNode::kill));
   private final @Nullable Shim shim;
   private final Set<NodeSpec> running = ConcurrentHashMap.newKeySet();
+  private volatile boolean hadBlackout;
 
   Machines(Testbed bed, Logbook logbook) throws IOException, InterruptedException {
     this.nodes = bed.nodes();
@@ -80,6 +81,7 @@ final class Machines implements AutoCloseable {
 
   /** Kills nodes at one instant, and loses what they had in memory or had not synced. */
   void cutPower(List<NodeSpec> victims, RandomGenerator random) throws IOException {
+    hadBlackout |= topology().groups().stream().anyMatch(it -> victims.containsAll(it.replicas()));
     victims.stream()
         .flatMap(node -> release(node).process().stream())
         .toList()
@@ -90,6 +92,11 @@ final class Machines implements AutoCloseable {
       forget(node);
       Disks.dropUnsynced(node.data(), keptBytes);
     }
+  }
+
+  /** Whether all replicas of some group have ever lost power at once. */
+  boolean hadBlackout() {
+    return hadBlackout;
   }
 
   /** Kills a node, and deletes its memory-backed files. */

@@ -13,13 +13,14 @@ final class OutsideDecisions {
   private OutsideDecisions() {}
 
   /** Reports each outside effect that waits for a person without a reason that the run gave it. */
-  static void judge(Inspector inspector, Logbook logbook) {
+  static void judge(Inspector inspector, boolean hadBlackout, Logbook logbook) {
     for (DecisionGroup group : inspector.decisionGroups(DecisionFilter.OPEN)) {
       if (group.outside()) {
         Page.forEach(
             paging -> inspector.decisions(new DecisionFilter(null, group.id(), null), paging),
             decision -> {
-              if (!isRightful(group.cause(), Objects.requireNonNull(decision.effect()))) {
+              if (!isRightful(
+                  group.cause(), Objects.requireNonNull(decision.effect()), hadBlackout)) {
                 logbook.violation(
                     Violation.NEEDLESS_DECISIONS, group.id() + ": " + decision.effect());
               }
@@ -30,13 +31,16 @@ final class OutsideDecisions {
 
   /**
    * The carrier deduplicates and can be asked, so its outcome stays unknown only if it refuses the
-   * repeat of a request whose answer was lost.
+   * repeat of a request whose answer was lost, or if no clock ran meanwhile.
    */
-  private static boolean isRightful(String cause, OutsideEffect effect) {
+  private static boolean isRightful(String cause, OutsideEffect effect, boolean hadBlackout) {
     boolean booking = effect.kind().equals("booking");
     boolean collected = booking && Testbed.QUIRKS.isCollected(effect.reference());
     return switch (cause) {
-      case "outcome-unknown" -> effect.kind().equals("mail") || collected;
+      case "outcome-unknown" ->
+          effect.kind().equals("mail")
+              || collected
+              || (hadBlackout && effect.note().contains("have rebooted"));
       case "late" -> booking;
       case "refused" -> collected;
       default -> false;

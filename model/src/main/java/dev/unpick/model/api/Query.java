@@ -232,6 +232,8 @@ public sealed interface Query extends Command {
       Waiting inbox,
       Waiting decisions,
       long heldEffects,
+      long gatedSeconds,
+      String gatedBy,
       long unreportedSeconds,
       long everParked)
       implements Answer {}

@@ -35,6 +35,8 @@ public record Backlogs(
    * @param failure that one's kind and last error, or empty
    * @param inbox calls that have arrived and have not run
    * @param heldEffects those that wait for an open decision, or for another effect
+   * @param gatedSeconds for how long its leader has been unable to send any effect
+   * @param gatedBy why, or empty
    * @param unreportedSeconds since all of its attached database's transactions were last recorded,
    *     or 0
    */
@@ -46,6 +48,8 @@ public record Backlogs(
       Queue inbox,
       Queue decisions,
       long heldEffects,
+      long gatedSeconds,
+      String gatedBy,
       long unreportedSeconds) {}
 
   /**

@@ -12,54 +12,67 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** How far the backup has each group. A node that starts with less has gone back in time. */
+/** How far the backup has each group. A group that starts with less has gone back in time. */
 public final class UploadedCommits {
   private static final Logger LOG = LoggerFactory.getLogger(UploadedCommits.class);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration LONGEST_READ = Duration.ofMinutes(1);
   private static final Duration GAP = Duration.ofSeconds(1);
 
-  private UploadedCommits() {}
+  private final @Nullable Backup backup;
+  private final String incarnation;
+  private final boolean hasUploaded;
+  private @Nullable CompletableFuture<Map<Integer, CommitTime>> reading;
 
-  /** By group. No write waits for the backup, so there are none if it does not answer soon. */
-  public static CompletableFuture<Map<Integer, CommitTime>> read(
-      @Nullable Backup backup, String incarnation, NodeSpec self) {
-    if (backup == null) {
-      return CompletableFuture.completedFuture(Map.of());
-    }
-    boolean hasUploaded = Files.exists(BackupAgent.scratchOf(self));
-    return CompletableFuture.supplyAsync(
-            () -> {
-              Incarnation own = backup.incarnation(incarnation);
-              return hasUploaded ? awaitSome(own) : own.lastCommits();
-            },
-            Thread::startVirtualThread)
-        .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionally(
-            error -> {
-              LOG.warn(
-                  "This node's data could not be compared with the backup: {}", error.toString());
-              return Map.of();
-            });
+  public UploadedCommits(@Nullable Backup backup, String incarnation, NodeSpec self) {
+    this.backup = backup;
+    this.incarnation = incarnation;
+    hasUploaded = Files.exists(BackupAgent.scratchOf(self));
   }
 
-  /** A share that is yet to be mounted looks missing or empty. */
-  private static Map<Integer, CommitTime> awaitSome(Incarnation own) {
+  /** By group. It fails if the backup does not answer soon. Those who ask together share a read. */
+  public synchronized CompletableFuture<Map<Integer, CommitTime>> read() {
+    Backup place = backup;
+    if (place == null) {
+      return CompletableFuture.completedFuture(Map.of());
+    }
+    if (reading == null || reading.isDone()) {
+      reading =
+          CompletableFuture.supplyAsync(
+                  () -> await(place.incarnation(incarnation)), Thread::startVirtualThread)
+              .orTimeout(LONGEST_READ.toMillis(), TimeUnit.MILLISECONDS)
+              .whenComplete(UploadedCommits::logFailure);
+    }
+    return reading;
+  }
+
+  private static void logFailure(@Nullable Object commits, @Nullable Throwable error) {
+    if (error != null) {
+      LOG.warn("This node's data cannot be compared with the backup yet: {}", error.toString());
+    }
+  }
+
+  private Map<Integer, CommitTime> await(Incarnation own) {
     var commits = new HashMap<Integer, CommitTime>();
-    Waiting.until(
+    BooleanSupplier answers =
         () -> {
           try {
             commits.putAll(own.lastCommits());
+            // A share that is yet to be mounted looks missing or empty.
+            return !hasUploaded || !commits.isEmpty();
           } catch (BackupException e) {
             LOG.debug("The backup does not answer yet", e);
+            return false;
           }
-          return !commits.isEmpty();
-        },
-        PATIENCE,
-        GAP);
+        };
+    if (!Waiting.until(answers, PATIENCE, GAP)) {
+      throw new IllegalStateException("It does not answer, or has nothing of this cluster");
+    }
     return commits;
   }
 }

@@ -151,6 +151,12 @@ public final class LocalRollout {
         && !checkedInTime.contains(deployed.serial());
   }
 
+  /** Whether it knows a deployment as the last, and runs it or awaits its turn for it. */
+  public boolean keepsUpWith(long serial, ClusterTopology topology) {
+    Rollout deployed = topology.rollout();
+    return deployed != null && deployed.serial() == serial && !hasMissed(topology);
+  }
+
   /** A node that cannot run what it has missed leads the coordinator, which can deploy anew. */
   public boolean bars(int group, ClusterTopology topology) {
     Rollout deployed = topology.rollout();

@@ -61,6 +61,7 @@ final class AdminRoutes {
     routes.post("/v1/admin/groups/:group/resume", Permission.OPERATE, this::resume);
     routes.post("/v1/admin/choose", Permission.OPERATE, this::choose);
     routes.post("/v1/admin/found", Permission.OPERATE, this::found);
+    routes.post("/v1/admin/skip-backup", Permission.OPERATE, this::skipBackup);
   }
 
   /** The layout says where to, so that it and the group cannot be left to disagree. */
@@ -95,6 +96,13 @@ final class AdminRoutes {
   private Replicas found(Exchange exchange) {
     audit.admit(exchange, exchange.body(Orders.Move.class).reason(), "found", cluster.get().name());
     await(groups.found());
+    return survey(cluster.get().groups().getFirst());
+  }
+
+  private Replicas skipBackup(Exchange exchange) {
+    String reason = exchange.body(Orders.Move.class).reason();
+    audit.admit(exchange, reason, "skip-backup", "no disk is from a snapshot");
+    await(groups.skipBackup());
     return survey(cluster.get().groups().getFirst());
   }
 

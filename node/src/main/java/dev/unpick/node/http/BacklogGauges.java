@@ -25,6 +25,7 @@ final class BacklogGauges {
     partition("outbox.failing.seconds", "How long one has failed", OfPartition::failingSeconds);
     partition(
         "outbox.held.effects", "Effects that wait for open decisions", OfPartition::heldEffects);
+    partition("outbox.gated.seconds", "How long none could be sent", OfPartition::gatedSeconds);
     partition("inbox.calls", "Calls that have arrived and not run", it -> it.inbox().count());
     partition("inbox.oldest.seconds", "Their longest wait", it -> it.inbox().seconds());
     partition("decisions.open", "What awaits a person", it -> it.decisions().count());

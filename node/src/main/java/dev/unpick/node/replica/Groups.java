@@ -137,6 +137,9 @@ public interface Groups extends AutoCloseable {
   /** Starts a cluster that has no permit and, on an operator's word, has never run. */
   CompletableFuture<?> found();
 
+  /** Lets the groups that have rebooted go on without the backup's word, on an operator's. */
+  CompletableFuture<?> skipBackup();
+
   /** Whether this node may have missed a deployment, so that its services are not the cluster's. */
   boolean isBehind();
 

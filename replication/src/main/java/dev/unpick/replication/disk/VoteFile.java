@@ -3,6 +3,7 @@ package dev.unpick.replication.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.replication.CorruptionException;
+import dev.unpick.replication.Doubts;
 import dev.unpick.replication.LaterFormatException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -12,18 +13,18 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
- * The current term, the vote cast in it, the lineage and the doubted term. They fill one disk
+ * The current term, the vote cast in it, the lineage and the {@link Doubts}. They fill one disk
  * sector, which is overwritten in place: that takes one sync, and works on a full disk.
  *
  * <pre>
  * int CRC32C of the rest | int version | long term | int length | the vote | long lineage
- * | long doubted term | zeros
+ * | long forgotten | long rebooted | long blackout | zeros
  * </pre>
  */
 public final class VoteFile {
   private static final int SECTOR_BYTES = 512;
 
-  /** Earlier versions have zeros for the lineage. A doubted term of 0 is none. */
+  /** Earlier versions have zeros for the lineage. So may their doubts be. */
   private static final int VERSION = 3;
 
   /** A term, and whom this replica voted for in it: nobody, if the candidate is empty. */
@@ -34,7 +35,7 @@ public final class VoteFile {
   private volatile Vote vote = new Vote(0, "");
 
   private volatile long lineage;
-  private volatile long doubtedTerm;
+  private volatile Doubts doubts = Doubts.NONE;
 
   public VoteFile(Path directory) throws IOException {
     path = directory.resolve("vote");
@@ -59,12 +60,12 @@ public final class VoteFile {
     save(vote);
   }
 
-  public long doubtedTerm() {
-    return doubtedTerm;
+  public Doubts doubts() {
+    return doubts;
   }
 
-  public synchronized void saveDoubt(long term) throws IOException {
-    doubtedTerm = term;
+  public synchronized void saveDoubts(Doubts next) throws IOException {
+    doubts = next;
     save(vote);
   }
 
@@ -72,7 +73,11 @@ public final class VoteFile {
     byte[] candidate = next.candidate().getBytes(UTF_8);
     ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
     sector.putInt(0).putInt(VERSION).putLong(next.term()).putInt(candidate.length).put(candidate);
-    sector.putLong(lineage).putLong(doubtedTerm);
+    sector
+        .putLong(lineage)
+        .putLong(doubts.forgotten())
+        .putLong(doubts.rebooted())
+        .putLong(doubts.blackout());
     sector.putInt(0, checksum(sector.array()));
     writes.run(
         () -> {
@@ -94,9 +99,10 @@ public final class VoteFile {
     }
     long term = sector.getLong();
     int length = sector.getInt();
-    lineage = sector.getLong(sector.position() + length);
-    doubtedTerm = sector.getLong(sector.position() + length + Long.BYTES);
-    return new Vote(term, new String(bytes, sector.position(), length, UTF_8));
+    var candidate = new String(bytes, sector.position(), length, UTF_8);
+    lineage = sector.position(sector.position() + length).getLong();
+    doubts = new Doubts(sector.getLong(), sector.getLong(), sector.getLong());
+    return new Vote(term, candidate);
   }
 
   private static int checksum(byte[] sector) {

@@ -3,6 +3,7 @@ package dev.unpick.replication.raft;
 import static dev.unpick.replication.raft.Model.FACTORY;
 import static java.util.Objects.requireNonNull;
 
+import dev.unpick.replication.Doubts;
 import dev.unpick.replication.LogRecord;
 import dev.unpick.replication.Members;
 import dev.unpick.replication.Position;
@@ -290,7 +291,7 @@ final class Consensus {
                 .build());
   }
 
-  Message.Vote vote(String peer, Message.AskVote ask, long doubtedTerm) {
+  Message.Vote vote(String peer, Message.AskVote ask, Doubts doubts) {
     var sender = new Model.Node(peer);
     int term = Math.toIntExact(ask.term());
     int lastTerm = Math.toIntExact(ask.last().term());
@@ -319,7 +320,7 @@ final class Consensus {
         answer instanceof PreVoteResponse trial
             ? trial.isGranted()
             : ((VoteResponse) answer).isGranted(),
-        doubtedTerm);
+        doubts);
   }
 
   /** A peer has granted what this node asked for. */

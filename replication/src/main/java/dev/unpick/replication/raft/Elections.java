@@ -132,7 +132,7 @@ final class Elections {
     if (ask.serial() < serials.of(peer)) {
       return new Message.Refusal("Another machine has since taken that node's place");
     }
-    Message.Vote vote = consensus.vote(peer, ask, gate.doubtedTerm());
+    Message.Vote vote = consensus.vote(peer, ask, gate.doubts());
     int order = consensus.last().compareTo(ask.last());
     if (ask.trial()) {
       if (eager && (vote.granted() || order > 0)) {
@@ -175,7 +175,7 @@ final class Elections {
     if (!(answer instanceof Message.Vote vote)) {
       return;
     }
-    gate.doubt(vote.doubtedTerm());
+    gate.doubt(vote.doubts());
     if (!vote.granted()) {
       // MicroRaft learns nothing from a refused pre-vote, so the best log could stay in an old
       // term.

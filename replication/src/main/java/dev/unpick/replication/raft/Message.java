@@ -1,6 +1,7 @@
 package dev.unpick.replication.raft;
 
 import dev.unpick.replication.CommittedTerm;
+import dev.unpick.replication.Doubts;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Position;
 import java.util.List;
@@ -54,8 +55,7 @@ sealed interface Message {
   /** A trial is a pre-vote, which changes nothing. The serial is that of the candidate's mark. */
   record AskVote(long term, boolean trial, Position last, long serial) implements Message {}
 
-  /** With the voter's {@link DiskGate#doubtedTerm}. */
-  record Vote(long term, boolean granted, long doubtedTerm) implements Message {}
+  record Vote(long term, boolean granted, Doubts doubts) implements Message {}
 
   /** Tells a follower that has the whole log to stand at once. */
   record TakeOver(long term, Position last) implements Message {}
@@ -73,7 +73,8 @@ sealed interface Message {
       LogStatus status,
       boolean confirmedLeader,
       Map<String, Long> serials,
-      List<CommittedTerm> reigns)
+      List<CommittedTerm> reigns,
+      Doubts doubts)
       implements Message {}
 
   /**

@@ -113,7 +113,8 @@ record PeerRequests(
     LogStatus now = status.get();
     var confirmed = new CompletableFuture<Boolean>();
     var _ =
-        confirmed.thenAccept(yes -> response.complete(new Message.Status(now, yes, known, reigns)));
+        confirmed.thenAccept(
+            yes -> response.complete(new Message.Status(now, yes, known, reigns, gate.doubts())));
     if (ask.confirm()) {
       leading.confirm(now.term(), true, confirmed);
     } else {

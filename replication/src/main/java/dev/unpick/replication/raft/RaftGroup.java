@@ -1,5 +1,6 @@
 package dev.unpick.replication.raft;
 
+import dev.unpick.replication.Doubts;
 import dev.unpick.replication.LogHistory;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.LogRecord;
@@ -274,8 +275,8 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   @Override
-  public long doubtedTerm() {
-    return gate.doubtedTerm();
+  public Doubts doubts() {
+    return gate.doubts();
   }
 
   @Override

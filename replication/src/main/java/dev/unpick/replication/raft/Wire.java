@@ -3,6 +3,7 @@ package dev.unpick.replication.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.replication.CommittedTerm;
+import dev.unpick.replication.Doubts;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Position;
 import dev.unpick.replication.raft.Message.Absent;
@@ -93,8 +94,8 @@ final class Wire {
           flag(out.put((byte) 1).putLong(term), matched).putLong(index);
       case AskVote(long term, boolean trial, Position last, long serial) ->
           position(flag(out.put((byte) 2).putLong(term), trial), last).putLong(serial);
-      case Vote(long term, boolean granted, long doubtedTerm) ->
-          flag(out.put((byte) 3).putLong(term), granted).putLong(doubtedTerm);
+      case Vote(long term, boolean granted, Doubts doubts) ->
+          doubts(flag(out.put((byte) 3).putLong(term), granted), doubts);
       case TakeOver(long term, Position last) -> position(out.put((byte) 4).putLong(term), last);
       case AskStatus(boolean confirm, long serial) ->
           flag(out.put((byte) 5), confirm).putLong(serial);
@@ -102,9 +103,11 @@ final class Wire {
               LogStatus status,
               boolean confirmed,
               Map<String, Long> serials,
-              List<CommittedTerm> reigns) -> {
+              List<CommittedTerm> reigns,
+              Doubts doubts) -> {
         serials(flag(status(out.put((byte) 6), status), confirmed), serials);
         CommittedTerm.write(out, reigns);
+        doubts(out, doubts);
       }
       case ReadFile(long snapshot, String name, long offset) ->
           text(out.put((byte) 7).putLong(snapshot), name).putLong(offset);
@@ -133,10 +136,10 @@ final class Wire {
       case 0 -> new Append(in.getLong(), position(in), in.getLong(), flag(in), records(in));
       case 1 -> new Appended(in.getLong(), flag(in), in.getLong());
       case 2 -> new AskVote(in.getLong(), flag(in), position(in), in.getLong());
-      case 3 -> new Vote(in.getLong(), flag(in), in.getLong());
+      case 3 -> new Vote(in.getLong(), flag(in), doubts(in));
       case 4 -> new TakeOver(in.getLong(), position(in));
       case 5 -> new AskStatus(flag(in), in.getLong());
-      case 6 -> new Status(status(in), flag(in), serials(in), CommittedTerm.read(in));
+      case 6 -> new Status(status(in), flag(in), serials(in), CommittedTerm.read(in), doubts(in));
       case 7 -> new ReadFile(in.getLong(), text(in), in.getLong());
       case 8 -> new Chunk(bytes(in, in.getInt()));
       case 9 -> new CheckSnapshot();
@@ -172,7 +175,7 @@ final class Wire {
           bundle.messages().stream().mapToInt(each -> mostBytes(each.group, each.message)).sum();
       case Chunk chunk -> chunk.bytes().length;
 
-      case Status(LogStatus status, _, Map<String, Long> serials, List<CommittedTerm> reigns) ->
+      case Status(LogStatus status, _, Map<String, Long> serials, List<CommittedTerm> reigns, _) ->
           TEXT_BYTES * (3 + status.members().size() + status.waitingFor().size())
               + SERIAL_BYTES * serials.size()
               + CommittedTerm.encodedBytes(reigns);
@@ -180,6 +183,14 @@ final class Wire {
       case AskSnapshot _, ReadFile _, Refusal _ -> TEXT_BYTES;
       default -> 0;
     };
+  }
+
+  private static ByteBuffer doubts(ByteBuffer out, Doubts doubts) {
+    return out.putLong(doubts.forgotten()).putLong(doubts.rebooted()).putLong(doubts.blackout());
+  }
+
+  private static Doubts doubts(ByteBuffer in) {
+    return new Doubts(in.getLong(), in.getLong(), in.getLong());
   }
 
   private static ByteBuffer status(ByteBuffer out, LogStatus status) {

@@ -78,7 +78,7 @@ class ForgetfulNodesSimulationTest extends SimulatedGroup {
     finishMove();
 
     assertThat(status("a").disk()).isEqualTo(Disk.CURRENT);
-    assertThat(leader().log.doubtedTerm()).isZero();
+    assertThat(leader().log.doubts().forgotten()).isZero();
   }
 
   /**

@@ -273,13 +273,13 @@ class ResumeSimulationTest extends SimulatedGroup {
     start(nodes, nodes);
     assertThat(resumeIfTooManyForgot()).isEqualTo(doubts);
     finishMove();
-    assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
+    assertThat(leader().log.doubts().forgotten()).isEqualTo(doubts ? term : 0);
     cluster.kill(leader().name);
-    assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
+    assertThat(leader().log.doubts().forgotten()).isEqualTo(doubts ? term : 0);
 
     List.copyOf(cluster.replicas.keySet()).forEach(cluster::kill);
     finishMove();
-    assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
+    assertThat(leader().log.doubts().forgotten()).isEqualTo(doubts ? term : 0);
   }
 
   @ParameterizedTest
@@ -299,7 +299,7 @@ class ResumeSimulationTest extends SimulatedGroup {
     assertThat(resumeIfTooManyForgot()).isEqualTo(restored.equals("ab"));
     finishMove();
 
-    assertThat(leader().log.doubtedTerm() > 0).isEqualTo(doubts);
+    assertThat(leader().log.doubts().forgotten() > 0).isEqualTo(doubts);
   }
 
   @Test
@@ -312,7 +312,7 @@ class ResumeSimulationTest extends SimulatedGroup {
 
     finishMove();
 
-    assertThat(leader().log.doubtedTerm()).isPositive();
+    assertThat(leader().log.doubts().forgotten()).isPositive();
   }
 
   @ParameterizedTest
@@ -328,7 +328,7 @@ class ResumeSimulationTest extends SimulatedGroup {
 
     cluster.resume(0);
 
-    assertThat(leader().log.doubtedTerm() > 0).isEqualTo(doubts);
+    assertThat(leader().log.doubts().forgotten() > 0).isEqualTo(doubts);
   }
 
   /** The move to a, d and e was made once before, in the history that a restore has forgotten. */

@@ -2,6 +2,7 @@ package dev.unpick.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.replication.Doubts;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Position;
 import dev.unpick.replication.raft.SimulatedCluster.Replica;
@@ -121,12 +122,13 @@ class SimulationTest {
       placed.forEach(cluster::kill);
       startAndHaveMarkConfirmed("a");
       network.diskMillis.put("a", 300);
-      assertThat(askForVote("a", "b", new Position(9, 9))).isEqualTo(new Message.Vote(10, true, 0));
+      assertThat(askForVote("a", "b", new Position(9, 9)))
+          .isEqualTo(new Message.Vote(10, true, Doubts.NONE));
       cluster.kill("a");
       startAndHaveMarkConfirmed("a");
 
       assertThat(askForVote("a", "c", new Position(9, 9)))
-          .isEqualTo(new Message.Vote(10, false, 0));
+          .isEqualTo(new Message.Vote(10, false, Doubts.NONE));
     }
   }
 
@@ -139,7 +141,7 @@ class SimulationTest {
       List.of("a", "c").forEach(cluster::kill);
       startAndHaveMarkConfirmed("b");
       assertThat(askForVote("b", "c", new Position(0, -1)))
-          .isEqualTo(new Message.Vote(10, false, 0));
+          .isEqualTo(new Message.Vote(10, false, Doubts.NONE));
       cluster.start("a", placed);
 
       cluster.runUntil("one leads", () -> !cluster.leaders().isEmpty());

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The known issues of groups whose replicas cannot see that they have been left behind. */
 class UnseenRollbacksTest extends SimulatedGroup {
@@ -27,7 +29,29 @@ class UnseenRollbacksTest extends SimulatedGroup {
 
     finishMove();
 
-    stillBreaks(() -> assertThat(leader().log.doubtedTerm()).isPositive());
+    stillBreaks(() -> assertThat(leader().log.doubts().forgotten()).isPositive());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "a, false", "ab, true", "bc, true", "abc, true"})
+  void eachLeaderKnowsWhetherMostVotersHaveRebooted(String rebooted, boolean most)
+      throws IOException {
+    found(1);
+    write(3);
+    for (String name : names("abc")) {
+      if (rebooted.contains(name)) {
+        cluster.cutPower(name);
+      } else {
+        cluster.kill(name);
+      }
+    }
+    finishMove();
+    assertThat(leader().log.doubts().rebooted() > 0).isEqualTo(most);
+    assertThat(leader().log.doubts().blackout() > 0).isEqualTo(rebooted.length() == 3);
+
+    names("abc").forEach(cluster::kill);
+    finishMove();
+    assertThat(leader().log.doubts().rebooted() > 0).isEqualTo(most);
   }
 
   @Test

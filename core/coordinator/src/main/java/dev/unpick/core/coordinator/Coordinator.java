@@ -250,6 +250,7 @@ public final class Coordinator implements Machine {
         }
       } else if (frame instanceof Frame.Ping) {
         post.address(envelope.from());
+        directiveSender.askedBy(envelope.from());
       } else if (frame instanceof Frame.Recall page) {
         reportValidator.take(envelope.from(), Lineage.Recall.CODEC.decode(page.bytes()), now);
         schedule();
@@ -324,7 +325,7 @@ public final class Coordinator implements Machine {
     reports.save(now);
     moments.tick(now);
     reports.enlist();
-    directiveSender.direct(repairStore, courses, now);
+    directiveSender.direct(repairStore, courses, topology.deployment(), now);
     if (courses.isEmpty()) {
       relayStore.clear();
     } else {

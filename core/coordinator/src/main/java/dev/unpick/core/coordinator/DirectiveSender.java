@@ -9,8 +9,10 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Outputs;
 import dev.unpick.core.revocation.RevocationLog;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ final class DirectiveSender {
   private final Reports reports;
   private final ReportValidator reportValidator;
   private final Map<Integer, Last> sent = new HashMap<>();
+  private final Set<Integer> asking = new HashSet<>();
   private long count;
   private int turn;
   private long directedAt;
@@ -54,7 +57,13 @@ final class DirectiveSender {
     this.reports = reports;
   }
 
-  void direct(RepairStore repairStore, Map<Long, RepairProgress> courses, long now) {
+  /** A partition's outside effects wait for its next directive. */
+  void askedBy(int partition) {
+    asking.add(partition);
+  }
+
+  void direct(
+      RepairStore repairStore, Map<Long, RepairProgress> courses, long deployment, long now) {
     CoordinatorState coordinatorState = repairStore.coordinatorState();
     RevocationLog revocations = repairStore.revocations();
     List<Long> withheld = repairStore.withheld();
@@ -90,6 +99,8 @@ final class DirectiveSender {
           new Directive(
               new Version(mandate.stamp().tenure(), count + 1),
               report == null ? 0 : report.version().tenure(),
+              report == null ? 0 : report.clock(),
+              deployment,
               standing,
               furthestClock,
               report == null ? List.of() : revocations.after(report.blockVersion()),
@@ -108,7 +119,9 @@ final class DirectiveSender {
               report == null ? 0 : report.moves().end(),
               Accounts.grants(repairStore, partition, report));
       Last last = sent.get(partition);
+      boolean asks = asking.remove(partition);
       if (last == null
+          || (asks && directive.answeredClock() > last.directive.answeredClock())
           || mandate.isNewsAfter(last.mandate)
           || Math.abs(now - last.at) >= pauseAfter(last, current)
           || isNews(directive, last.directive, report)) {
@@ -160,6 +173,7 @@ final class DirectiveSender {
         || !directive.grants().equals(last.grants())
         || directive.movesCopied() > last.movesCopied()
         || directive.leader() != last.leader()
+        || directive.deployment() != last.deployment()
         || directive.callees() != last.callees()
         || lastChange(directive) > lastChange(last)
         || directive.drafts().size() != last.drafts().size()) {

@@ -20,6 +20,7 @@ public final class BacklogReport {
   private static final Duration STALLED = Duration.ofMinutes(2);
   private static final Duration FORGOTTEN = Duration.ofHours(1);
   private static final Duration FAILING = Duration.ofMinutes(1);
+  private static final Duration GATED = Duration.ofSeconds(3);
   private static final Duration UNSENT = Duration.ofMinutes(15);
   private static final Duration NOT_RUN = Duration.ofMinutes(1);
   private static final Duration UNDECIDED = Duration.ofDays(1);
@@ -124,6 +125,8 @@ public final class BacklogReport {
         dated(queues.inbox(), ages),
         dated(queues.decisions(), ages),
         queues.heldEffects(),
+        queues.gatedSeconds(),
+        queues.gatedBy(),
         queues.unreportedSeconds());
   }
 
@@ -162,7 +165,13 @@ public final class BacklogReport {
   private void judge(Backlogs.OfPartition partition) {
     String name = partition.name() + ": ";
     Backlogs.Queue outbox = partition.outbox();
-    if (!note(
+    if (outbox.count() > 0 && !partition.gatedBy().isEmpty()) {
+      note(
+          partition.gatedSeconds(),
+          GATED,
+          name + "outside effects have waited",
+          partition.gatedBy());
+    } else if (!note(
         partition.failingSeconds(),
         FAILING,
         name + "attempts to send have been failing",

@@ -293,7 +293,7 @@ final class Dispatcher {
         operation.park(Cause.OUTCOME_UNKNOWN, LostSteps.UNSURE);
       }
     }
-    Retries.choose(declared.kind(), operation, clock, now);
+    Retries.choose(declared.kind(), operation, false, clock, now);
     return operation.cause == null;
   }
 
@@ -383,7 +383,8 @@ final class Dispatcher {
     boolean isInside = declared != null && declared.isInside();
     Retries.learn(operation, outcome, isInside, now);
     if (reconciler.causeOf(entry) == null) {
-      Retries.choose(reconciler.kindOrThrow(entry), operation, clock, now);
+      boolean isNotFound = outcome.kind() == Outcome.Kind.NOT_FOUND;
+      Retries.choose(reconciler.kindOrThrow(entry), operation, isNotFound, clock, now);
     }
     reconciler.land(entry);
     reconciler.reconcile(entry, now);

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 
 /** Finds each effect's receiver and lane. Lanes are numbered as they are first used. */
 final class Lanes {
@@ -35,7 +34,7 @@ final class Lanes {
   private final Map<Name, Lane> byName = new HashMap<>();
   private final Map<String, RateLimiter> paces = new HashMap<>();
 
-  BooleanSupplier outsideIsHeld = () -> false;
+  Gate gate = () -> null;
 
   Lanes(Staging staging, Catalog catalog, Deployment service, Kinds kinds) {
     this.kinds = kinds;
@@ -67,7 +66,9 @@ final class Lanes {
   }
 
   boolean isHeld(Lane lane) {
-    return outsideIsHeld.getAsBoolean() && names.get().get(lane.number).partition == 0;
+    Gate.Obstacle obstacle = gate.obstacle();
+    return obstacle != null
+        && (obstacle != Gate.Obstacle.RESTORE || names.get().get(lane.number).partition == 0);
   }
 
   /** Gives a lane the window and the pace that its kind has by now. */

@@ -32,7 +32,6 @@ import dev.unpick.model.view.RestoreStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +47,9 @@ public final class Outbox {
 
   /** Stands for the plans that an earlier release did not note in the effects which they held. */
   public static final long ANY_PLAN = Long.MAX_VALUE - 1;
+
+  /** Stands for any plan that may have withdrawn an action, unknown to this partition so far. */
+  public static final long UNHEARD = Long.MAX_VALUE - 2;
 
   /** What the outbox needs from its partition. All of it joins the open batch. */
   public interface Host {
@@ -229,13 +231,19 @@ public final class Outbox {
     return new Outbox(staging, new Outputs(partition), catalog, partition, settings, host);
   }
 
-  /** A live action has requested effects. The payer is the repair that has caused it, or 0. */
-  public void requested(Action action, long payer, long now) {
+  /**
+   * A live action has requested effects.
+   *
+   * @param payer the repair that has caused it, or 0
+   * @param isLate it comes of a call that has waited
+   */
+  public void requested(Action action, long payer, boolean isLate, long now) {
     for (Run.Effect effect : action.run().effects()) {
       var entry = new Entry(id(action.position(), effect.name()));
       entry.key = action.key();
       entry.wanted = effect;
       entry.causedBy = payer;
+      entry.holder = isLate ? UNHEARD : 0;
       if (book.hasLostHistory()) {
         // A lost action may have had this position, and a receiver its key.
         entry.bind(cluster, 0, incarnation);
@@ -256,9 +264,18 @@ public final class Outbox {
     incarnation = tenure;
   }
 
-  /** While that is so, no attempt starts at a connector. Tell each new leader before it pumps. */
-  public void holdOutsideWhile(BooleanSupplier held) {
-    lanes.outsideIsHeld = held;
+  /** Tell each new leader before it pumps. */
+  public void guardWith(Gate gate) {
+    lanes.gate = gate;
+  }
+
+  public Gate gate() {
+    return lanes.gate;
+  }
+
+  /** Any time may have passed since the last batch, so no earlier key is known to be alive. */
+  public void rebooted() {
+    clock.rebooted();
   }
 
   /** The outside effects that may have left in a history that is lost. */

@@ -242,8 +242,8 @@ final class Questions {
           case null ->
               switch (carrier.stage) {
                 case HELD ->
-                    carrier.holder >= Outbox.ANY_PLAN
-                        ? "Held while a plan is drafted"
+                    carrier.holder >= Outbox.UNHEARD
+                        ? "Held until it is known that no plan changes its action"
                         : "Held until its action is final in repair " + carrier.holder;
                 case GATHERING -> "Waiting for the repair's postings and follow-ups";
                 case AWAITING_TWINS -> "Waiting to see whether it has only moved to another action";

@@ -22,6 +22,10 @@ final class Retries {
   private static final long THROTTLED_PATIENCE_MICROS = DAYS.toMicros(3);
   private static final long PENDING_PATIENCE_MICROS = DAYS.toMicros(45);
 
+  private static final String REBOOTED =
+      "All machines have rebooted since, so their clocks cannot show that the receiver still knows"
+          + " the key. If the outage was shorter than its lifetime, send is safe";
+
   private Retries() {}
 
   static long keyLifetimeMicros(EffectKind<?> kind) {
@@ -44,18 +48,35 @@ final class Retries {
    * Chooses between a request and a look-up, or parks the operation if neither is safe. Only
    * deduplication licenses a repeat. A look-up that found nothing never does: the search may lag,
    * and a leader that was paused may yet send the first attempt.
+   *
+   * @param isNotFound a look-up has just found nothing
    */
-  static void choose(EffectKind<?> kind, Operation operation, SteadyClock clock, long now) {
+  static void choose(
+      EffectKind<?> kind, Operation operation, boolean isNotFound, SteadyClock clock, long now) {
     if (!operation.mayHaveArrived() || operation.mayResend) {
       operation.lookingUp = false;
       return;
     }
+    if (spansReboot(kind, operation, clock)) {
+      operation.lookingUp = kind.isSearchable();
+      if (!operation.lookingUp || isNotFound) {
+        operation.park(Cause.OUTCOME_UNKNOWN, REBOOTED);
+      }
+      return;
+    }
     boolean mayRepeat =
-        clock.hasCountedSince(operation.firstSeenMicros) && now < lastSafeRepeat(kind, operation);
+        clock.latestByClockOf(operation.firstSeenMicros, now) < lastSafeRepeat(kind, operation);
     operation.lookingUp = kind.isSearchable() && (operation.lookingUp || !mayRepeat);
     if (!operation.lookingUp && !mayRepeat) {
       operation.park(Cause.OUTCOME_UNKNOWN, operation.note);
     }
+  }
+
+  /** A handler's keys age by the cluster's own clocks, and so need no other. */
+  private static boolean spansReboot(EffectKind<?> kind, Operation operation, SteadyClock clock) {
+    return kind.route() instanceof EffectKind.Outside
+        && keyLifetimeMicros(kind) > 0
+        && clock.hasRebootedSince(operation.firstSeenMicros);
   }
 
   /** Notes that attempts which are not on record may have been made since some time. */

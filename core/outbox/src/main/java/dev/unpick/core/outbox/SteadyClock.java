@@ -1,5 +1,6 @@
 package dev.unpick.core.outbox;
 
+import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Attempt;
@@ -22,11 +23,20 @@ final class SteadyClock {
   /** The last reading before the clock was found well behind. Any time may have passed then. */
   private final Register<Long> lostTrackAt;
 
+  /** The last reading before all machines were off, when their clocks may have stood still. */
+  private final Register<Long> rebootedAt;
+
+  /** The last reading of earlier leaders, whose clocks may differ from this one's. */
+  private final long inherited;
+
   SteadyClock(Staging staging) {
     last = staging.register(OutboxStore.QUEUES, Tables.OutboxQueues.LAST_TIME, Codec.NUMBER, 0L);
     ahead = staging.register(OutboxStore.QUEUES, Tables.OutboxQueues.CLOCK_AHEAD, Codec.NUMBER, 0L);
     lostTrackAt =
         staging.register(OutboxStore.QUEUES, Tables.OutboxQueues.LOST_TRACK_AT, Codec.NUMBER, 0L);
+    rebootedAt =
+        staging.register(OutboxStore.QUEUES, Tables.OutboxQueues.REBOOTED_AT, Codec.NUMBER, 0L);
+    inherited = last.get();
   }
 
   /** Whatever is stored with a reading commits with it, so no stored time is in the future. */
@@ -48,9 +58,20 @@ final class SteadyClock {
     return last.get();
   }
 
-  /** Whether all the time since a reading has been counted. */
-  boolean hasCountedSince(long steadyMicros) {
-    return steadyMicros > lostTrackAt.get();
+  void rebooted() {
+    rebootedAt.setLazily(inherited);
+  }
+
+  boolean hasRebootedSince(long steadyMicros) {
+    return steadyMicros <= rebootedAt.get();
+  }
+
+  /** The latest that it can really be now, by the clock that took an earlier reading. */
+  long latestByClockOf(long steadyMicros, long now) {
+    if (steadyMicros <= lostTrackAt.get()) {
+      return Long.MAX_VALUE;
+    }
+    return steadyMicros <= inherited ? now + Clock.LONGEST_LEAD_MICROS : now;
   }
 
   long toWall(long steadyMicros) {

@@ -62,7 +62,7 @@ final class OutboxBenchmark implements Outbox.Host {
     measure(
         name + " live",
         () -> {
-          inBatches(LIVE_BATCH, n -> outbox.requested(wrong.get(n), 0, now), this::exchange);
+          inBatches(LIVE_BATCH, n -> outbox.requested(wrong.get(n), 0, false, now), this::exchange);
           drain();
         });
     measure(

@@ -160,7 +160,7 @@ final class Rig implements Outbox.Host {
     var id = new EffectId(new ActionId(1, position), "it");
     var origin = new Origin.Request("ann", List.of(), "", 0);
     actions.put(id, new Action(position, now, origin, "17", "order", 1, run(effect)));
-    outbox.requested(action(id), 0, now);
+    outbox.requested(action(id), 0, false, now);
     commit();
     return id;
   }

@@ -11,8 +11,10 @@ import dev.unpick.core.recovery.CallRecovery;
 import dev.unpick.core.recovery.CallsInDoubt;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.QuotaMeter;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import java.util.ArrayList;
@@ -42,6 +44,9 @@ public final class Inbox {
 
   /** While this many calls wait and some could run, further packets stay with their senders. */
   private static final long MOST_BEHIND = 1_000_000;
+
+  /** In this time a plan can be drafted, and shown as withdrawing a call. */
+  private static final long LATE_MICROS = 2_000_000;
 
   private final Parts parts;
   private final Repairs repairs;
@@ -295,6 +300,22 @@ public final class Inbox {
     ready.add(worker);
   }
 
+  private static boolean isLate(Delivery delivery, long now) {
+    return delivery.late()
+        || (delivery.origin() instanceof Origin.Called call
+            && now - call.parent().clock() > LATE_MICROS);
+  }
+
+  /** Whoever approved the repair has not said that this happened. */
+  private void askAboutFact(long repair, Action fact) {
+    parts
+        .questions()
+        .add(
+            new Question.Key(repair, Question.Kind.FACTS_RECORDED, ""),
+            new ActionId(parts.id(), fact.position()),
+            "It was called with a repaired value");
+  }
+
   private boolean run(Worker worker, Delivery delivery, boolean waited, long now) {
     worker.account = delivery.account();
     if (delivery.origin() instanceof Origin.Called call) {
@@ -347,6 +368,7 @@ public final class Inbox {
             List.of(),
             correction != null && !corrected,
             delivery.again(),
+            isLate(delivery, now),
             correction != null && corrected ? correction.repair() : delivery.payer(),
             delivery.account());
     long held = parts.staging().heldBytes();
@@ -362,6 +384,9 @@ public final class Inbox {
       }
       if (action.failsUnseen(action.run())) {
         parts.listings().askLive(action.position());
+      }
+      if (task.payer() != 0 && program != null && program.isFact()) {
+        askAboutFact(task.payer(), action);
       }
       if (corrected) {
         CorrectedCalls.add(parts.staging(), delivery);

@@ -48,6 +48,7 @@ public final class Runner {
    * @param program null for a call that was withdrawn. Its input is then the one that was sent
    * @param amended it is a call with an amendment that is not final yet
    * @param again see {@link Delivery#again}
+   * @param late see {@link Delivery#late}
    */
   record Task(
       Origin origin,
@@ -59,6 +60,7 @@ public final class Runner {
       List<Receipt> receipts,
       boolean amended,
       boolean again,
+      boolean late,
       long payer,
       int account) {
     Task(
@@ -69,22 +71,25 @@ public final class Runner {
         String input,
         Program program,
         List<Receipt> receipts) {
-      this(origin, key, handler, version, input, program, receipts, false, false, 0, 0);
+      this(origin, key, handler, version, input, program, receipts, false, false, false, 0, 0);
     }
 
     Task onceMore() {
       return new Task(
-          origin, key, handler, version, input, program, receipts, amended, true, payer, account);
+          origin, key, handler, version, input, program, receipts, amended, true, late, payer,
+          account);
     }
 
     Task chargedTo(long repair) {
       return new Task(
-          origin, key, handler, version, input, program, receipts, amended, again, repair, account);
+          origin, key, handler, version, input, program, receipts, amended, again, late, repair,
+          account);
     }
 
     Task running(Program other) {
       return new Task(
-          origin, key, handler, version, input, other, receipts, amended, again, payer, account);
+          origin, key, handler, version, input, other, receipts, amended, again, late, payer,
+          account);
     }
   }
 
@@ -201,7 +206,7 @@ public final class Runner {
     admission.committed(action);
     // An effect that the outbox has never heard of counts as sent.
     if (!run.effects().isEmpty() && !action.isReported()) {
-      outbox.requested(action, task.payer, now);
+      outbox.requested(action, task.payer, task.late, now);
       if (task.again) {
         outbox.mayHaveLeft(action, now);
       }
@@ -255,6 +260,7 @@ public final class Runner {
               parts.catalog().targetOf(call),
               SentCalls.deliveryOf(parts, header, call)
                   .againIf(task.again)
+                  .lateIf(task.late)
                   .chargedTo(task.payer)
                   .onAccount(account));
     }

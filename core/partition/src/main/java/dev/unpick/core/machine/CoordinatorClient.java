@@ -70,6 +70,7 @@ final class CoordinatorClient {
   private final Outbox outbox;
   private final Recovery recovery;
   private final LastRestore lastRestore;
+  private final EffectGate gate;
   private final Register<Version> obeyed;
   private final Register<Lineage.Stamp> stamp;
   private final RevocationLog revocations;
@@ -101,7 +102,9 @@ final class CoordinatorClient {
       Repairs repairs,
       Outbox outbox,
       Recovery recovery,
-      LastRestore lastRestore) {
+      LastRestore lastRestore,
+      EffectGate gate) {
+    this.gate = gate;
     this.lastRestore = lastRestore;
     this.recovery = recovery;
     this.parts = parts;
@@ -149,7 +152,7 @@ final class CoordinatorClient {
     return gossip.isInformed(now)
         && isEnlisted()
         && !lastRestore.awaitsBlocks()
-        && !parts.loss().awaitsBlocks(repairs.standing());
+        && !parts.loss().awaitsBlocks();
   }
 
   /**
@@ -207,7 +210,7 @@ final class CoordinatorClient {
     news |= message instanceof ReviewMessage.End;
   }
 
-  /** The coordinator has dropped a report for its stamps. */
+  /** The last report is outdated, or the coordinator has dropped it for its stamps. */
   void reportAgain() {
     news = true;
   }
@@ -265,6 +268,7 @@ final class CoordinatorClient {
         directive.drafts().stream().flatMap(drive -> drive.reported().keySet().stream()).toList();
     boolean mayBegin = reported == null || !reported.isBehind(standing.blockVersion());
     repairs.follow(directive, mayBegin, recovery.unconfirmed(receivers, now), now);
+    gate.heard(directive);
     directive.drafts().forEach(drive -> catchUp(drive.clock(), now));
     // A partition that is new would otherwise record its actions among those that have expired.
     if (parts.history().firstClock() == Long.MAX_VALUE
@@ -338,7 +342,9 @@ final class CoordinatorClient {
             ? NEWS_MICROS
             : repairs.isBounding()
                 ? BOUNDING_MICROS
-                : busy ? BUSY_MICROS : repairs.isOpen() ? UNTOUCHED_MICROS : QUIET_MICROS;
+                : busy || gate.awaitsAnswer()
+                    ? BUSY_MICROS
+                    : repairs.isOpen() ? UNTOUCHED_MICROS : QUIET_MICROS;
     if (Math.abs(now - reportedAt) < Math.max(pause, reportGap)) {
       return;
     }
@@ -393,6 +399,10 @@ final class CoordinatorClient {
             Catalog.COORDINATOR,
             new Frame.Control(
                 ControlCodec.REPORT.encode(report), Lineage.Footing.CODEC.encode(footing)));
+    if (gate.awaitsAnswer()) {
+      parts.post().send(Catalog.COORDINATOR, new Frame.Ping());
+    }
+    gate.reported();
     reportedAt = now;
     news = false;
     busy =

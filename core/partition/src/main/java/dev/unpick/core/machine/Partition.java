@@ -55,6 +55,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,7 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private final CallRecovery lostCalls;
   private final Recovery recovery;
   private final LastRestore lastRestore;
+  private final EffectGate gate;
   private final Queries queries;
   private final Sweeper sweeper;
   private final StartupQueue startupQueue;
@@ -95,8 +97,9 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
         new Outbox(
             parts.staging(), parts.post(), parts.catalog(), parts.id(), parts.settings(), this);
     lastRestore = new LastRestore(parts.staging());
-    outbox.holdOutsideWhile(lastRestore::holdsEffects);
     repairs = new Repairs(parts, outbox, this);
+    gate = new EffectGate(parts.clock(), repairs, lastRestore, now);
+    outbox.guardWith(gate);
     lookups = new Lookups(parts, repairs);
     reading = new Reading(parts, repairs);
     lookAhead = new LookAhead(parts);
@@ -110,7 +113,7 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
             ? new Reported(parts, repairs, lookups, runner, outbox, this::requestVerdict)
             : null;
     coordinatorClient =
-        new CoordinatorClient(parts, reported, repairs, outbox, recovery, lastRestore);
+        new CoordinatorClient(parts, reported, repairs, outbox, recovery, lastRestore, gate);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, lostCalls);
     sentCalls = new SentCalls(parts);
     requests = new Requests(parts, repairs, lookups, runner, coordinatorClient::isBlocked);
@@ -147,6 +150,17 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private void doubtUnfinished(HistoryLost loss, long now) {
     outbox.resumed(lastRestore.hasLostAnswers() ? 0 : loss.afterClock());
     inbox.wentBack(now);
+    gate.mayHaveMissed();
+  }
+
+  @Override
+  public void rebooted() {
+    outbox.rebooted();
+  }
+
+  @Override
+  public void checkDeploymentsWith(LongPredicate runs) {
+    gate.checkDeploymentsWith(runs);
   }
 
   @Override
@@ -249,11 +263,18 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void receive(byte[] message, long now) {
+    noticePause(now);
     Envelope envelope = Envelope.CODEC.decode(message);
     // A service that this node has not loaded yet resends.
     if (envelope.from() <= parts.catalog().partitionCount() && recovery.admit(envelope, now)) {
       receive(envelope, now);
     } else if (envelope.from() == Catalog.COORDINATOR) {
+      coordinatorClient.reportAgain();
+    }
+  }
+
+  private void noticePause(long now) {
+    if (gate.wasPaused(now)) {
       coordinatorClient.reportAgain();
     }
   }
@@ -378,6 +399,7 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public Ready drain(long now) {
+    noticePause(now);
     reading.drain(now);
     questions.drain(now);
     requests.drained();
@@ -400,7 +422,7 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public long holder(Position action, long earlier) {
-    return repairs.holder(action, earlier);
+    return gate.holder(action, earlier);
   }
 
   @Override

@@ -54,8 +54,6 @@ public final class LastLoss {
 
   private final Register<RedoneLosses> redone;
 
-  private boolean foundByThisLeader;
-
   /** Whether the coordinator has spoken to this leader since the last loss. */
   private boolean directed;
 
@@ -100,16 +98,12 @@ public final class LastLoss {
     }
     lost.set(isOpen() ? found.plus(lost.get()) : found);
     foundAt.set(Math.max(foundAt.get() + 1, now));
-    foundByThisLeader = true;
     directed = false;
   }
 
-  /**
-   * Whether a revocation that this partition has confirmed may be among what is lost. A redo
-   * changes its standing, which tells later leaders that it has heard them all again.
-   */
-  public boolean awaitsBlocks(Directive.Standing standing) {
-    return !directed && isOpen() && (foundByThisLeader || left.get().equals(standing));
+  /** Whether a revocation that this partition has confirmed may be among what is lost. */
+  public boolean awaitsBlocks() {
+    return !directed && isOpen();
   }
 
   public void peerLostActions(int peer, long throughClock) {

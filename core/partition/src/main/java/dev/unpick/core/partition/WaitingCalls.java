@@ -131,6 +131,7 @@ public final class WaitingCalls {
             sent.handler(),
             Objects.requireNonNullElse(input, ""),
             sent.again(),
+            sent.late(),
             repair,
             sent.account()));
   }

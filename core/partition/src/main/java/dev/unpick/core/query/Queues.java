@@ -1,6 +1,7 @@
 package dev.unpick.core.query;
 
 import dev.unpick.core.attach.Lag;
+import dev.unpick.core.outbox.Gate;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.WaitingCalls;
 import dev.unpick.core.state.QueueSample;
@@ -9,6 +10,7 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.view.Backlogs;
+import java.util.concurrent.TimeUnit;
 
 /** Measures what waits in a partition, when asked. Nothing is kept up for it meanwhile. */
 final class Queues {
@@ -26,6 +28,8 @@ final class Queues {
     var decisions = new QueueSample(evidence.now);
     evidence.outbox.views().sampleAwaitingDecision(decisions);
     sampleDecisions(evidence, decisions);
+    Gate gate = evidence.outbox.gate();
+    Gate.Obstacle obstacle = gate.obstacle();
     return new Query.Queues(
         outbox.result(),
         failing.result().seconds(),
@@ -33,6 +37,8 @@ final class Queues {
         inbox(evidence.parts.waiting(), evidence.now),
         decisions.result(),
         evidence.outbox.holds().count(Backlogs.MOST_COUNTED),
+        TimeUnit.MICROSECONDS.toSeconds(gate.shutMicros()),
+        obstacle == null ? "" : obstacle.reason(),
         Lag.seconds(evidence.parts.staging().store(), evidence.now),
         evidence.outbox.everParked() + evidence.parts.listings().askedLive());
   }

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's open epochs, and what they mean for live traffic. */
@@ -263,6 +264,20 @@ public final class Repairs {
   /** See {@link Fence#count}. Only the epoch that is being applied has any. */
   public long fences() {
     return open.values().stream().mapToLong(each -> each.fence().count()).sum();
+  }
+
+  /** The epochs that have their rulings. */
+  public Set<Long> briefedEpochs() {
+    return open.entrySet().stream()
+        .filter(each -> each.getValue().repair() != 0)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether the open epochs, but for some, have nothing left to draft up to a position. */
+  public boolean areDraftedPast(Position position, Set<Long> except) {
+    return open.entrySet().stream()
+        .allMatch(each -> except.contains(each.getKey()) || each.getValue().isDrafted(position));
   }
 
   /** See {@link Outbox.Host#holder}. */

@@ -51,7 +51,7 @@ final class WaitingCallsTest {
     waiting.correct(waiting.first(call.lane()), "2", 0);
 
     assertThat(waiting.first(call.lane()).delivery())
-        .isEqualTo(new Delivery(call.origin(), "a", "post", "2", true, 0, 0));
+        .isEqualTo(new Delivery(call.origin(), "a", "post", "2", true, false, 0, 0));
   }
 
   private static Delivery call(String key, String input) {

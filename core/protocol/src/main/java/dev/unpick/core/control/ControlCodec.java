@@ -196,7 +196,8 @@ public final class ControlCodec {
 
   private static void writeDirective(Encoder out, Directive directive) {
     VERSION.writer().accept(out, directive.version());
-    writeStanding(out.signed(directive.leader()), directive.standing());
+    out.signed(directive.leader()).number(directive.answeredClock()).signed(directive.deployment());
+    writeStanding(out, directive.standing());
     out.number(directive.furthestClock())
         .list(directive.revocations(), RevocationLog.Change.CODEC.writer())
         .number(directive.followUpsTaken())
@@ -218,6 +219,8 @@ public final class ControlCodec {
   private static Directive readDirective(Decoder in) {
     return new Directive(
         VERSION.reader().apply(in),
+        in.signed(),
+        in.number(),
         in.signed(),
         readStanding(in),
         in.number(),

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader the tenure of the partition's latest report. No other leader may obey, since it may
  *     lack the work that the directive rests on
+ * @param answeredClock the clock value in that report
+ * @param deployment the serial of the last, or 0
  * @param furthestClock of all partitions, as far as they have reported
  * @param revocations the next changes after the version that the partition has reported
  * @param followUpsTaken how many of the partition's verdicts are in a repair
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 public record Directive(
     Version version,
     long leader,
+    long answeredClock,
+    long deployment,
     Standing standing,
     long furthestClock,
     List<RevocationLog.Change> revocations,

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param again it may have run before, in a history that is lost. Its outside effects then left
  *     under keys that are lost too, and so did those of its own calls
+ * @param late it comes of a call that had waited, and that a plan may have withdrawn meanwhile
  * @param payer the repair that has changed or caused it, or 0. Its outside effects are charged to
  *     that, and so are those of its own calls
  * @param account a hash of the principal behind it, or 0. Accounts take turns at a receiver
@@ -24,6 +25,7 @@ public record Delivery(
     String handler,
     String input,
     boolean again,
+    boolean late,
     long payer,
     int account) {
   public static final Codec<Delivery> CODEC = new Codec<>(Delivery::write, Delivery::read);
@@ -31,24 +33,35 @@ public record Delivery(
   private static final int AGAIN = 64;
   private static final int PAYER = 65;
   private static final int ACCOUNT = 66;
+  private static final int LATE = 67;
 
   /** Two bytes of each call. */
   private static final int ACCOUNTS = 16_000;
 
   public Delivery(Origin origin, String key, String handler, String input) {
-    this(origin, key, handler, input, false, 0, 0);
+    this(origin, key, handler, input, false, false, 0, 0);
   }
 
   public Delivery chargedTo(long repair) {
-    return repair == 0 ? this : new Delivery(origin, key, handler, input, again, repair, account);
+    return repair == 0
+        ? this
+        : new Delivery(origin, key, handler, input, again, late, repair, account);
   }
 
   public Delivery againIf(boolean mayHaveRun) {
-    return mayHaveRun ? new Delivery(origin, key, handler, input, true, payer, account) : this;
+    return mayHaveRun
+        ? new Delivery(origin, key, handler, input, true, late, payer, account)
+        : this;
+  }
+
+  public Delivery lateIf(boolean hasWaited) {
+    return hasWaited
+        ? new Delivery(origin, key, handler, input, again, true, payer, account)
+        : this;
   }
 
   public Delivery onAccount(int other) {
-    return new Delivery(origin, key, handler, input, again, payer, other);
+    return new Delivery(origin, key, handler, input, again, late, payer, other);
   }
 
   public static int accountOf(String principal) {
@@ -56,6 +69,9 @@ public record Delivery(
   }
 
   private static void write(Encoder out, Delivery delivery) {
+    if (delivery.late) {
+      out.number(LATE);
+    }
     if (delivery.account != 0) {
       out.number(ACCOUNT).number(delivery.account);
     }
@@ -68,12 +84,15 @@ public record Delivery(
 
   private static Delivery read(Decoder in) {
     int tag = in.count();
+    boolean late = tag == LATE;
+    tag = late ? in.count() : tag;
     int account = tag == ACCOUNT ? in.count() : 0;
     tag = tag == ACCOUNT ? in.count() : tag;
     long payer = tag == PAYER ? in.number() : 0;
     tag = tag == PAYER ? in.count() : tag;
     Origin origin = HistoryCodec.readOrigin(tag == AGAIN ? in.count() : tag, in);
-    return new Delivery(origin, in.text(), in.text(), in.text(), tag == AGAIN, payer, account);
+    return new Delivery(
+        origin, in.text(), in.text(), in.text(), tag == AGAIN, late, payer, account);
   }
 
   /** Only a call that a repair withdrew before it ran, or was fetched again, has no input. */

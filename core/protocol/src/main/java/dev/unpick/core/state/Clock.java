@@ -19,7 +19,7 @@ public final class Clock {
   private static final long SCATTER_MICROS = 2_000_000;
 
   /** Nodes whose clocks are further apart do not link. */
-  private static final long LONGEST_LEAD_MICROS = 600_000_000;
+  public static final long LONGEST_LEAD_MICROS = 600_000_000;
 
   /** Over a long time, a partition takes at least this for an action. */
   private static final long MICROS_PER_ACTION = 10;

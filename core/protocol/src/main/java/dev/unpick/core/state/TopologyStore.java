@@ -6,6 +6,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Rollout;
 import dev.unpick.model.topology.Safeguards;
 
 /** The coordinator's copy of the topology. Of two changes to one version, the first holds. */
@@ -32,6 +33,12 @@ public final class TopologyStore {
 
   public Safeguards safeguards() {
     return own.stricterOf(stored.get().safeguards());
+  }
+
+  /** The serial of the last one, or 0. */
+  public long deployment() {
+    Rollout rollout = stored.get().rollout();
+    return rollout == null ? 0 : rollout.serial();
   }
 
   public Reply save(ClusterTopology offered, ClusterTopology.Stamp basedOn) {
