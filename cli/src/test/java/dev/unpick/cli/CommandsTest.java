@@ -43,7 +43,8 @@ class CommandsTest extends CafeCluster {
 
     Ran watched = run("repair", "watch", id, "--settled");
 
-    assertThat(watched.out()).containsPattern("compensated +to decide\\s+cafe.tip( +0){5} +1");
+    assertThat(watched.out())
+        .containsPattern("compensated +to decide +kept\\s+cafe.tip( +0){5} +1 +0");
     assertThat(watched.exitCode()).isEqualTo(3);
     ok("decision", "resolve", "--group=refused:cafe:tip", "--outcome=leave", "--reason=A gift");
     ok("repair", "watch", id, "--settled");

@@ -1,11 +1,18 @@
 // How far a repair's outside effects have got, and the release of those that wait for decisions.
-import { post, session } from "./api.js";
-import { confirmWithReason, field, h, table } from "./dom.js";
+import { get, post, session } from "./api.js";
+import { confirmWithReason, field, h, problem, put, table } from "./dom.js";
 import { badge, count, plural, sum, words } from "./format.js";
+import { effectsAndMoney } from "./money.js";
 
-function release(id) {
+function release(id, number) {
+  const size = h("div", {}, "Adding up what waits…");
+  get(`repairs/${id}/cost`).then(
+    ({ waiting }) => put(size, `This lets up to ${effectsAndMoney(number, waiting)} go out, which cannot be called back.`),
+    (error) => put(size, problem(error)),
+  );
   const messages = h("input", { name: "messages", type: "checkbox" });
   const body = [
+    size,
     h("p", {}, "They leave as they are now. A decision may then lead to a second correction."),
     field("Even messages", messages, "Also those about steps that have not been carried out."),
   ];
@@ -22,7 +29,7 @@ function waiting(id, counts) {
       "p.banner.warn",
       {},
       `Waiting for open decisions: ${plural(number, "outside effect")}. `,
-      session.mayOperate && h("button.link", { onclick: () => release(id) }, "Release them…"),
+      session.mayOperate && h("button.link", { onclick: () => release(id, number) }, "Release them…"),
     )
   );
 }

@@ -139,6 +139,15 @@ function subject(decision, plan) {
 function oneByOne(inbox, group) {
   const ticked = inbox.ticksOf(group.id);
   const chosen = () => [...ticked.values()];
+  const page = (cursor) => get("decisions", { plan: inbox.plan, group: group.id, cursor, limit: PAGE });
+  // Somebody else may have decided what is ticked, also on another page.
+  const load = async (cursor) => {
+    const cursors = [...new Set([cursor, ...chosen().map((each) => each.cursor)])];
+    const pages = await Promise.all(cursors.map(page));
+    const open = new Set(pages.flatMap(({ items }) => items.map(({ id }) => id)));
+    for (const { id, cursor: its } of chosen()) if (cursors.includes(its) && !open.has(id)) ticked.delete(id);
+    return { ...pages[0], items: pages[0].items.map((each) => ({ ...each, cursor })) };
+  };
   const draw = (items) => {
     const act = (option) =>
       decide(
@@ -169,12 +178,7 @@ function oneByOne(inbox, group) {
       );
     return [h("div.inline", {}, buttons, tally), table(["", "Decision", ""], items.map(row))];
   };
-  return pager(
-    (cursor) => get("decisions", { plan: inbox.plan, group: group.id, cursor, limit: PAGE }),
-    draw,
-    "All decided.",
-    `page of ${group.id}`,
-  );
+  return pager(load, draw, "All decided.", `page of ${group.id}`);
 }
 
 function groupCard(inbox, group) {
@@ -259,13 +263,13 @@ function decisionInbox(outcome, plan) {
     // Only operators may follow a repair. The others' decisions are small, and soon applied.
     if (!session.mayOperate) return pause().then(pause);
     const busy = ["waiting", "drafting", "applying"];
-    let state;
-    while (repair && groups.isConnected && busy.includes((state = (await get(`repairs/${repair}`)).state)))
+    let view;
+    while (repair && groups.isConnected && busy.includes((view = await get(`repairs/${repair}`)).state))
       await pause();
-    if (state === "planned" && !plan) {
-      const name = h("a", { href: link("repair", { id: repair }) }, `plan ${repair}`);
-      put(outcome, h("p.banner.warn", { role: "status" }, "Nothing changes until two operators apply ", name, "."));
-    }
+    const name = (noun) => h("a", { href: link("repair", { id: repair }) }, `${noun} ${repair}`);
+    const warn = (...parts) => put(outcome, h("p.banner.warn", { role: "status" }, parts));
+    if (view?.state === "planned" && !plan) warn("Nothing changes until two operators apply ", name("plan"), ".");
+    if (view?.state === "needs-approval") warn("Decided, but ", name("repair"), ` needs approval. ${view.next.need}`);
   };
   const decided = (result) => {
     const where = result.repair &&

@@ -11,7 +11,7 @@ import { actionName, handlerName, lines, outcomeOf, payloads, whyLink } from "./
 export const WOULD_SUCCEED = "refused-but-would-have-succeeded";
 
 const PAGE = 25;
-const STATUSES = ["undone", "re-executed", "awaiting-decision"];
+const STATUSES = ["undone", "re-executed", "kept", "awaiting-decision"];
 
 export const statusOf = (item) =>
   item.planned

@@ -37,8 +37,8 @@ export function duration(micros) {
   return `${Number((micros / size).toPrecision(3))} ${unit}`;
 }
 
-export const isAutomatic = (repair) => repair.orders[0].principal.startsWith("$");
-export const isTakeBack = (repair) => repair.orders[0].command === "take-back";
+const isAutomatic = (repair) => repair.orders[0].principal.startsWith("$");
+const isTakeBack = (repair) => repair.orders[0].command === "take-back";
 export const isStopped = (repair) => ["stopping", "stopped"].includes(repair.state);
 
 /** The ruling by which a repair takes another's decisions back, if it does. */

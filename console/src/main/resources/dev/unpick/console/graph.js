@@ -13,6 +13,7 @@ const STATUSES = {
   reExecuted: "re-executed",
   sent: "re-executed",
   compensated: "compensated",
+  kept: "kept",
   awaitingDecision: "awaiting-decision",
 };
 

@@ -1,12 +1,28 @@
 // What a plan or a repair is worth, and the limit in money of an approval.
 import { get } from "./api.js";
 import { empty, field, h, problem, put, table } from "./dom.js";
+import { plural } from "./format.js";
 
 /** As the node wrote it, so that no digit is rounded away. */
-const amount = (number) =>
-  h("td.number", {}, JSON.stringify(number).replace(/(?<!\.\d*)\B(?=(\d{3})+(?!\d))/g, ","));
+const digits = (number) => JSON.stringify(number).replace(/(?<!\.\d*)\B(?=(\d{3})+(?!\d))/g, ",");
+const amount = (number) => h("td.number", {}, digits(number));
 
-function draw({ kinds, largest, counters, undecidedIsWhole }) {
+export function effectsAndMoney(effects, money) {
+  const sums = Object.entries(money).map(([currency, { gross }]) => `${currency} ${digits(gross)}`);
+  return plural(effects, "outside effect") + (sums.length > 0 ? ` and ${sums.join(" and ")} gross` : "");
+}
+
+/** What a plan's own sums leave out. */
+export function costNotes(repair) {
+  const element = h("div.stack");
+  get(`repairs/${repair.id}/cost`).then(
+    ({ notes }) => put(element, notes.map((note) => h("p.banner.warn", {}, note))),
+    (error) => put(element, problem(error)),
+  );
+  return element;
+}
+
+function draw({ kinds, largest, counters, notes }) {
   const row = (name, ...numbers) => h("tr", {}, h("td.wide", {}, name), numbers.map(amount));
   const fields = Object.entries(counters);
   return [
@@ -25,8 +41,7 @@ function draw({ kinds, largest, counters, undecidedIsWhole }) {
             ),
           ),
         ),
-    !undecidedIsWhole &&
-      h("p.banner.warn", {}, "More hangs on the open decisions than could be added up."),
+    notes.map((note) => h("p.banner.warn", {}, note)),
     largest.length > 0 &&
       table(
         ["Largest", "#Before", "#After"],
@@ -61,16 +76,15 @@ export function moneyTab({ repair }) {
 
 /** A field for each currency that a repair moves. Its `value` is undefined if all are empty. */
 export function moneyLimit(repair) {
-  const totals = repair.needed ? [repair.needed] : repair.partitions.map((share) => share.tally);
-  const sums = totals.flatMap((total) => Object.entries(total.money));
-  const fields = Object.entries(Object.groupBy(sums, ([currency]) => currency)).map(
-    ([currency, parts]) => {
-      const gross = parts.reduce((total, [, sum]) => total + sum.gross, 0);
-      const input = h("input", { name: currency, type: "number", min: 0, step: "any" });
-      const hint = `It now moves ${gross.toLocaleString("en")} gross. If empty, a limit that somebody has set stays, or else it is in proportion to the most outside effects.`;
-      return { input, element: field(`Most ${currency}`, input, hint) };
-    },
-  );
+  const fields = Object.entries((repair.needed ?? repair.next.toApprove).money).map(([currency, { gross }]) => {
+    const [toName, standing] = [repair.next.moneyLimit[currency], repair.moneyLimit?.[currency]];
+    const value = toName === undefined ? "" : JSON.stringify(toName);
+    const input = h("input", { name: currency, type: "number", min: 0, step: "any", value });
+    const otherwise =
+      standing === undefined ? "it is in proportion to the most outside effects" : `the limit of ${digits(standing)} stays`;
+    const hint = `It moves ${digits(gross)} gross in all. ${value ? "That is past its limit" : `If empty, ${otherwise}`}.`;
+    return { input, element: field(`Most ${currency}`, input, hint) };
+  });
   const given = () => [
     ...fields.filter(({ input }) => input.value).map(({ input }) => [input.name, input.valueAsNumber]),
     ...others.value.split(/\s+/).filter(Boolean).map(namedLimit),

@@ -2,32 +2,29 @@
 
 import { post, session } from "./api.js";
 import { confirmWithReason, field, h } from "./dom.js";
-import { count, isAutomatic, isTakeBack, link, plural, reopening, some } from "./format.js";
-import { moneyLimit } from "./money.js";
+import { count, link, plural, some } from "./format.js";
+import { costNotes, effectsAndMoney, moneyLimit } from "./money.js";
 
 export const revocations = (repair) => repair.rulings.filter((ruling) => ruling["@type"] === "Revoke");
 
-function apply({ repair, actions, outsideCount: planned }) {
-  const outsideCount = repair.needed?.outside ?? planned;
-  // A plan follows live traffic, so the limit leaves room for a little growth.
-  const limit = h("input", {
-    name: "limit",
-    type: "number",
-    min: 0,
-    required: true,
-    value: outsideCount + Math.floor(outsideCount / 10) + 20,
-  });
+function apply({ repair, actions }) {
+  const { outsideLimit, toApprove, need, approvals } = repair.next;
+  const limit = h("input", { name: "limit", type: "number", min: 0, required: true, value: outsideLimit });
   const money = moneyLimit(repair);
   const raises = repair.state === "needs-approval";
+  const leaves = effectsAndMoney(toApprove.outside, toApprove.money);
   const body = [
+    raises && h("p", {}, need),
     h(
       "p",
       {},
       raises
-        ? `This lets ${plural(outsideCount, "outside effect")} go out, which cannot be called back.`
-        : `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It puts ${plural(actions.awaitingDecision, "action")} to a decision. It sends or compensates ${plural(outsideCount, "outside effect")}, which cannot be called back. Live traffic goes on.`,
+        ? `This lets ${leaves} go out, which cannot be called back.`
+        : `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It puts ${plural(actions.awaitingDecision, "action")} to a decision. It sends or compensates ${leaves}, which cannot be called back. Live traffic goes on.`,
     ),
-    field("Most outside effects", limit, "If the repair outgrows this, its effects wait and it asks again."),
+    !raises && costNotes(repair),
+    approvals && h("p.note", {}, approvals),
+    field("Most outside effects", limit, "In all. If the repair outgrows this, its effects wait and it asks again."),
     money.elements,
   ];
   confirmWithReason(
@@ -119,39 +116,26 @@ function reopen({ repair }) {
 }
 
 /** More principals than this share their buttons. */
-export const MOST_BUTTONS = 4;
+const MOST_BUTTONS = 4;
 
-export function commands(state, approved, principals, verdicts, held, reversals, unblocked, latest) {
-  const since = reversals.map(({ what }) => what);
-  const button = (tag, label, onclick, disabled) => h(tag, { onclick, disabled }, label);
-  if (!session.mayOperate || state === "stopping") return null;
-  const { repair } = latest();
-  if (state === "applying" || state === "needs-approval" || (state === "waiting" && approved))
-    return [
-      !isAutomatic(repair) && !isTakeBack(repair) && button("button", "Stop…", () => stop(repair)),
-      state === "needs-approval" &&
-        !held &&
-        button("button.primary", "Approve the effects…", () => apply(latest())),
-    ];
-  const revoked = principals.filter((name) => !since.includes(`reinstated ${name}`));
-  const choices = revoked.length > MOST_BUTTONS ? [] : revoked.map((name) => [name]);
-  if (revoked.length > 1) choices.push(revoked);
-  if (state === "done" || state === "discarded" || state === "stopped")
-    return [
-      state === "done" &&
-        verdicts > 0 &&
-        !isAutomatic(repair) &&
-        !isTakeBack(repair) &&
-        !reopening(repair) &&
-        since.at(-1) !== "took its decisions back" &&
-        button("button", "Take the decisions back…", () => reopen(latest())),
-      choices
-        .filter((names) => !names.every((name) => unblocked.includes(name)))
-        .map((names) => button("button", `Unblock ${some(names)}…`, () => unblock(names))),
-      choices.map((names) => button("button", `Reinstate ${some(names)}…`, () => reinstate(names))),
-    ];
+/** One button for each order that the coordinator would take. */
+export function commands({ orders, stopOrdered, revoked, blocked }, state, latest) {
+  if (!session.mayOperate) return null;
+  const button = (tag, label, onclick) => h(tag, { onclick }, label);
+  const offer = (order, isMain, label, act) =>
+    orders.includes(order) && button(isMain ? "button.primary" : "button", label, act);
+  const forEach = (names, verb, act) =>
+    [...(names.length > MOST_BUTTONS ? [] : names.map((name) => [name])), ...(names.length > 1 ? [names] : [])].map(
+      (chosen) => button("button", `${verb} ${some(chosen)}…`, () => act(chosen)),
+    );
   return [
-    button("button", "Discard…", () => discard(latest().repair)),
-    button("button.primary", "Apply plan…", () => apply(latest()), state !== "planned"),
+    offer("reopen", false, "Take the decisions back…", () => reopen(latest())),
+    forEach(blocked, "Unblock", unblock),
+    forEach(revoked, "Reinstate", reinstate),
+    offer("discard", false, "Discard…", () => discard(latest().repair)),
+    offer("stop", stopOrdered, "Stop…", () => stop(latest().repair)),
+    offer("apply", !stopOrdered, state === "needs-approval" ? "Approve the effects…" : "Apply plan…", () =>
+      apply(latest()),
+    ),
   ];
 }

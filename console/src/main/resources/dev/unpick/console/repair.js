@@ -16,31 +16,20 @@ import {
   plural,
   reopening,
   repairTitle,
-  some,
   sum,
 } from "./format.js";
 import { damageGraph, statusBar, total } from "./graph.js";
 import { liveTraffic } from "./live.js";
 import { moneyTab } from "./money.js";
-import { commands, MOST_BUTTONS, revocations } from "./orders.js";
+import { commands, revocations } from "./orders.js";
 import { holdScroll, recall, remember } from "./place.js";
 import { questionBanners } from "./questions.js";
 
 const MOST_HOLDERS = 4;
+const MOST_LINKS = 20;
 
 /** Where a partition stops counting its open decisions. */
 const MOST_COUNTED = 10_000;
-
-const isApproved = ({ orders }) =>
-  orders.findLastIndex(({ command }) => command === "apply" || command === "take-back") >
-  orders.findLastIndex(({ command }) => command === "lapse");
-const limitInMoney = ({ moneyLimit }) =>
-  Object.entries(moneyLimit ?? {})
-    .map(([currency, most]) => ` Its limit in ${currency} is ${JSON.stringify(most)}.`)
-    .join("");
-const isHeld = (repair) => repair.questions.some((question) => question.holdsEffects);
-
-const lacksOnlyTheAbsent = ({ state, outage }) => state === "drafting" && outage?.restDrafted;
 
 function outageNote({ state, outage: { absent, heldFields } }) {
   const away = `${absent.join(", ")} ${absent.length === 1 ? "is" : "are"} silent, so the counts may grow.`;
@@ -50,7 +39,7 @@ function outageNote({ state, outage: { absent, heldFields } }) {
   return `${away} Their own rows wait, as do outside effects${held}. All else is published meanwhile.`;
 }
 
-function story({ repair, actions, outsideCount }) {
+function story({ repair, actions }) {
   // A later one has only approved its outside effects.
   const approves = ({ command, atMicros }) => command === "apply" && atMicros <= repair.doneMicros;
   const approval = repair.orders.findLast(approves) ?? repair.orders[0];
@@ -66,9 +55,7 @@ function story({ repair, actions, outsideCount }) {
     case "applying":
       return "Applying. A row is right once its actions are published, and until then it may be wrong.";
     case "needs-approval":
-      if (repair.orders.at(-1).command === "lapse") return "Its outside effects wait for another approval.";
-      if (isHeld(repair)) return "Its outside effects wait until its question is closed.";
-      return `It needs ${plural(outsideCount, "outside effect")}${outsideCount > (repair.outsideLimit ?? Infinity) ? `, and ${count(repair.outsideLimit)} were approved` : ""}.${limitInMoney(repair)} Its values are ${repair.doneMicros > 0 ? "published" : "being published"}, and its effects wait. Approve them, or stop it.`;
+      return repair.next.need;
     case "stopping":
       return "Stopping. Its outside effects wait, while its changes are being taken back.";
     case "stopped":
@@ -82,18 +69,31 @@ function story({ repair, actions, outsideCount }) {
   }
 }
 
-function warnings({ repair, relapses, kept, services }) {
+function warnings({ repair, relapses, services, withoutExamples }, others) {
   const banner = (text) => h("p.banner.warn", {}, text);
   const reopened = reopening(repair);
   const last = repair.orders.at(-1);
-  const applies = repair.orders.filter(({ command }) => command === "apply");
-  const appliers = [...new Set(applies.map(({ principal }) => principal))];
   return [
     ["lapse", "discard"].includes(last.command) && last.principal.startsWith("$") && banner(last.reason),
     repair.reversals.map(reversalBanner),
-    ["planned", "needs-approval"].includes(repair.state) &&
-      appliers.length > 0 &&
-      h("p.note", {}, `Applied so far by ${appliers.join(", ")}.`),
+    repair.needed &&
+      repair.followUps.length > 0 &&
+      h(
+        "p.note",
+        {},
+        "What it has caused is listed in its follow-ups:",
+        repair.followUps.slice(-MOST_LINKS).map((id) => [" ", h("a", { href: link("repair", { id }) }, String(id))]),
+      ),
+    others.map((other) =>
+      h(
+        "p.banner.warn",
+        {},
+        "Outside effects that are pending here may wait for ",
+        h("a", { href: link("repair", { id: other }) }, `repair ${other}`),
+        ", which needs approval.",
+      ),
+    ),
+    repair.next.approvals && banner(repair.next.approvals),
     ...services.map(({ blindSpot }) => blindSpot && banner(blindSpot)),
     reopened?.left > 0 &&
       banner(
@@ -103,12 +103,14 @@ function warnings({ repair, relapses, kept, services }) {
       banner(
         `Not yet blocked in ${repair.notBlocked.join(", ")}. Whatever slips in there is repaired with the rest.`,
       ),
+    repair.doneMicros > 0 &&
+      withoutExamples.length > 0 &&
+      banner(`No answer from ${withoutExamples.join(", ")}, so the counts may lack later decisions.`),
     repair.outage && banner(outageNote(repair)),
     repair.turn?.reason === "overtakes" && h("p.banner", {}, repair.turn.text),
     repair.secondApproval &&
       last.command !== "lapse" &&
       banner(`${repair.secondApproval}, so two operators must apply it.`),
-    kept > 0 && h("p.banner", {}, `Kept as recorded, and not run again: ${plural(kept, "action")}.`),
     relapses > 0 &&
       !["done", "discarded", "stopping", "stopped"].includes(repair.state) &&
       banner(
@@ -135,7 +137,14 @@ function questions({ repair, actions, services }, backlogs) {
   return [number, "to decide now, from any repair"];
 }
 
-function tiles({ actions, outsideCount, wouldSucceed }, asked, stopped, open) {
+/** Once a repair has ended, its outside effects are those of its listing. */
+function outsideTile({ repair, outsideCount }, statuses) {
+  if (isStopped(repair)) return [outsideCount, "planned for the outside world"];
+  if (repair.doneMicros === 0) return [outsideCount, "to the outside world"];
+  return [statuses ? sum(statuses, (each) => total(each.statuses)) : "…", "outside effects"];
+}
+
+function tiles({ actions, wouldSucceed }, asked, outside, open) {
   const tile = (kind, number, label, ...tab) =>
     h(
       `button.tile.${kind}`,
@@ -146,12 +155,8 @@ function tiles({ actions, outsideCount, wouldSucceed }, asked, stopped, open) {
   return [
     tile("undone", actions.undone, "undone", "Actions", { status: "undone" }),
     tile("re-executed", actions.reExecuted, "re-executed", "Actions", { status: "re-executed" }),
-    tile(
-      "compensated",
-      outsideCount,
-      stopped ? "planned for the outside world" : "to the outside world",
-      "Outside effects",
-    ),
+    actions.kept > 0 && tile("kept", actions.kept, "kept", "Actions", { status: "kept" }),
+    tile("compensated", ...outside, "Outside effects"),
     tile("awaiting-decision", ...asked, "Decisions"),
     wouldSucceed > 0 &&
       tile("pending", wouldSucceed, "wrongly refused", "Actions", { status: WOULD_SUCCEED }),
@@ -280,9 +285,9 @@ function scope(repair) {
   return [`Repair ${repair.id}`, since, until, ...new Set(places)].filter(Boolean).join(" · ");
 }
 
-/** The parts of the page that follow the repair. `draw` takes a summary and the last examples. */
 const revokedBy = (repair) => [...new Set(revocations(repair).map((ruling) => ruling.principal))];
 
+/** The parts of the page that follow the repair. `draw` takes a summary and the last examples. */
 function overview(page, latest, open) {
   const state = region("span", badge);
   const buttons = region("div.buttons", (...data) => commands(...data, latest));
@@ -298,7 +303,8 @@ function overview(page, latest, open) {
     liveTraffic(page),
   );
   let backlogs;
-  let unblocked = [];
+  let statuses;
+  let stalled = [];
   const draw = (summary, examples) => {
     const { repair, services } = summary;
     const principals = revokedBy(repair);
@@ -307,14 +313,12 @@ function overview(page, latest, open) {
       .filter((each) => principals.includes(each.principal))
       .map((each) => each.service);
     state.show(repair.state);
-    const approved =
-      repair.rulings.every((ruling) => ruling["@type"] === "TakeBack") || isApproved(repair);
-    const stage = lacksOnlyTheAbsent(repair) ? "planned" : repair.state;
-    buttons.show(stage, approved, principals, summary.verdicts, isHeld(repair), repair.reversals, unblocked);
+    const { orders, stopOrdered, revoked, blocked } = repair.next;
+    buttons.show({ orders, stopOrdered, revoked, blocked }, repair.state);
     put(lead, story(summary));
-    put(warned, warnings(summary));
+    put(warned, warnings(summary, stalled));
     asked.show(repair.questions);
-    numbers.show({ ...summary, repair: null }, questions(summary, backlogs), isStopped(repair));
+    numbers.show({ ...summary, repair: null }, questions(summary, backlogs), outsideTile(summary, statuses));
     published.show(services);
     graph.show(services, summary.flows, principals, entries);
     // Traffic is sampled while this is hidden, so that it has a "before" once the plan is applied.
@@ -323,15 +327,15 @@ function overview(page, latest, open) {
   };
   const { repair } = latest();
   page.every(1000, async () => {
-    if (latest().published > 0) outside.show(repair.id, await get(`repairs/${repair.id}/outside/counts`));
+    if (latest().published === 0) return;
+    statuses = await get(`repairs/${repair.id}/outside/counts`);
+    outside.show(repair.id, statuses);
+    const isPending = latest().repair.state === "done" && statuses.some((each) => each.statuses.pending > 0);
+    const later = isPending ? (await get("repairs")).repairs.filter(({ id }) => id > repair.id) : [];
+    stalled = later.filter(({ state }) => state === "needs-approval").map(({ id }) => id);
   });
   page.every(1000, async () => {
     if (latest().repair.doneMicros > 0) backlogs = await get("backlogs");
-  });
-  page.every(2000, async () => {
-    const names = revokedBy(repair).slice(0, MOST_BUTTONS);
-    const standings = await Promise.all(names.map((principal) => get("principals/standing", { principal })));
-    unblocked = names.filter((_, at) => !standings[at].blocked);
   });
   const title = h(
     "div.title",
@@ -356,7 +360,7 @@ function overview(page, latest, open) {
 }
 
 export async function repairPage(page, { id }) {
-  // The counts need only the coordinator, so the page keeps moving while a partition is down.
+  // Until the repair ends they need only the coordinator, so the page moves while a partition is down.
   const counts = () => get(`repairs/${id}/summary`, { examples: false });
   let summary = await counts();
   let examples = [];
@@ -370,8 +374,13 @@ export async function repairPage(page, { id }) {
   const stage = () =>
     [summary.repair.state, summary.repair.orders.length, summary.services.length].join();
   let shownStage;
+  let due = 0;
   page.every(400, async () => {
+    if (performance.now() < due) return;
+    const start = performance.now();
     summary = await counts();
+    // Afterwards partitions count its answers, which should take only a little of their time.
+    due = summary.repair.doneMicros > 0 ? start + 5 * (performance.now() - start) : 0;
     if (page.signal.aborted) return;
     draw(summary, examples);
     if (stage() !== shownStage) details.refresh();

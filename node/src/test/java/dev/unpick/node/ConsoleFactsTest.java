@@ -193,7 +193,8 @@ class ConsoleFactsTest {
       browser.sees("Repair " + repair + " has needed approval");
       browser.click("Repairs");
       browser.click("Revoke bot");
-      browser.sees("needs approval", "It needs 2 outside effects, and 1 were approved");
+      browser.sees(
+          "needs approval", "It needs 2 outside effects, past its limit of 1 outside effect.");
 
       browser.click("Approve the effects…");
       browser.sees("This lets 2 outside effects go out");

@@ -48,7 +48,9 @@ class ConsoleTest {
       window.fetch = async (url, options) => {
         const answer = await real(url, options);
         if (!String(url).includes("/summary")) return answer;
-        const text = (await answer.text()).replace('"state":"planned"', '"state":"applying"');
+        const text = (await answer.text())
+          .replace('"state":"planned"', '"state":"applying"')
+          .replace('"orders":["apply","discard"]', '"orders":["stop"]');
         return new Response(text, answer);
       };
       """;

@@ -66,7 +66,7 @@ class ConsoleTruthTest {
         .revoke(new Orders.Revoke(List.of(Orders.Target.of("bot")), "Wrong", true))
         .join();
     signIn("#/repair?id=1");
-    browser.sees("two operators must apply it", "Applied so far by ann.");
+    browser.sees("two operators must apply it", "Applied so far by ann");
     browser.click("Apply plan…");
     browser.sees("puts 2 actions to a decision");
     browser.type("otherMoney", "EUR=200");

@@ -1,6 +1,5 @@
 package dev.unpick.terminal;
 
-import dev.unpick.model.api.Amount;
 import dev.unpick.model.view.RepairCost;
 import java.util.ArrayList;
 import java.util.stream.Stream;
@@ -45,12 +44,7 @@ public final class CostText {
     Stream.of(kinds, largest)
         .filter(table -> !table.isEmpty())
         .forEach(table -> parts.add(table.toString()));
-    if (cost.kinds().stream().anyMatch(kind -> kind.currency().equals(Amount.UNKNOWN.currency()))) {
-      parts.add("  XXX counts the effects whose service failed to give an amount.");
-    }
-    if (!cost.undecidedIsWhole()) {
-      parts.add("  More hangs on the open decisions than could be added up.");
-    }
+    cost.notes().forEach(note -> parts.add("  " + note));
     return String.join("\n\n", parts);
   }
 

@@ -9,7 +9,6 @@ import dev.unpick.model.view.RepairSummary;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -137,36 +136,13 @@ public final class RepairText {
     return repair.state() + (later.isEmpty() ? "" : ", changed by " + Words.some(later));
   }
 
-  private static String whyItWaits(RepairView repair) {
-    if (repair.waitsForAnswer()) {
-      return "its values are published, and its outside effects wait for an answer";
-    }
-    if (repair.needed() != null) {
-      return "needs approval. With all that it has caused it comes to %d outside effects%s, and the rest of those wait"
-          .formatted(
-              repair.total().outside(),
-              repair.total().past(Map.of()).stream()
-                  .map(it -> " and " + it + " gross")
-                  .collect(Collectors.joining()));
-    }
-    if (sum(repair, Tally::relapses) > 0 || repair.hasLapsed()) {
-      return "needs approval. It publishes its values, and its outside effects wait";
-    }
-    List<String> past = repair.total().past(repair.moneyLimit());
-    return past.isEmpty()
-        ? "over its limit of %s outside effects. It publishes its values, and those effects wait"
-            .formatted(repair.outsideLimit())
-        : "over its limit in money, with %s gross. It publishes its values, and its outside effects wait"
-            .formatted(String.join(" and ", past));
-  }
-
   private static String stage(RepairView repair) {
     return switch (repair.state()) {
       case WAITING -> "waiting for its turn";
       case DRAFTING -> "still drafting, so the counts will grow. Nothing has been changed";
       case PLANNED -> "planned. Nothing has been changed";
       case APPLYING -> "applying";
-      case NEEDS_APPROVAL -> whyItWaits(repair);
+      case NEEDS_APPROVAL -> "needs approval. " + repair.next().need();
       case DONE ->
           "done at "
               + Words.time(repair.doneMicros())
@@ -230,7 +206,7 @@ public final class RepairText {
   }
 
   private static String actions(RepairSummary summary) {
-    var table = new TextTable("Actions", "undone", "re-executed", "to decide");
+    var table = new TextTable("Actions", "undone", "re-executed", "to decide", "kept");
     summary.services().forEach(impact -> addActions(table, impact.service(), impact.actions()));
     if (summary.services().size() > 1) {
       addActions(table, "all", summary.actions());
@@ -239,7 +215,8 @@ public final class RepairText {
   }
 
   private static void addActions(TextTable table, String name, Tally.Actions actions) {
-    table.add(name, actions.undone(), actions.reExecuted(), actions.awaitingDecision());
+    table.add(
+        name, actions.undone(), actions.reExecuted(), actions.awaitingDecision(), actions.kept());
   }
 
   private static String statuses(List<OutsideCount> kinds) {
@@ -251,7 +228,8 @@ public final class RepairText {
             "undone",
             "re-executed",
             "compensated",
-            "to decide");
+            "to decide",
+            "kept");
     for (OutsideCount kind : kinds) {
       table.add(
           kind.service() + "." + kind.kind(),
@@ -260,7 +238,8 @@ public final class RepairText {
           kind.count(Status.UNDONE),
           kind.count(Status.RE_EXECUTED),
           kind.count(Status.COMPENSATED),
-          kind.count(Status.AWAITING_DECISION));
+          kind.count(Status.AWAITING_DECISION),
+          kind.count(Status.KEPT));
     }
     return table
         + kinds.stream()
@@ -323,10 +302,8 @@ public final class RepairText {
     if (repair.secondApproval() != null && !repair.hasLapsed()) {
       lines.add(repair.secondApproval() + ", so two operators must apply it.");
     }
-    if (summary.kept() > 0) {
-      lines.add(
-          "Of those that count as re-executed, %s did not run again: a person has kept the results."
-              .formatted(Words.count(summary.kept(), "action")));
+    if (repair.next().approvals() != null) {
+      lines.add(repair.next().approvals());
     }
     boolean mayBeApproved =
         switch (repair.state()) {

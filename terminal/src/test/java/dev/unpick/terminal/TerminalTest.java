@@ -73,6 +73,7 @@ class TerminalTest {
         null,
         null,
         List.of(),
+        null,
         null);
   }
 
@@ -84,7 +85,7 @@ class TerminalTest {
 
   @Test
   void aSummarySaysWhatIsRightAlreadyInAnOutage() {
-    var actions = new Tally.Actions(7, 3, 0);
+    var actions = new Tally.Actions(7, 3, 0, 0L);
     var shop = new RepairSummary.Impact("shop", actions, 8, Map.of(), Map.of(), List.of());
     var summary =
         new RepairSummary(
@@ -108,7 +109,7 @@ class TerminalTest {
   }
 
   private static String withARelapse(RepairView.State state) {
-    var actions = new Tally.Actions(0, 0, 1);
+    var actions = new Tally.Actions(0, 0, 1, 0L);
     return RepairText.summary(
         new RepairSummary(
             repair(state), 0, actions, 1, 1, 1, 1, List.of(), List.of(), List.of(), 0L));

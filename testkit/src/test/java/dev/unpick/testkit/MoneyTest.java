@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Sum;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.RepairCost;
 import dev.unpick.sdk.Money;
+import dev.unpick.testsupport.KnownBug;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +68,116 @@ final class MoneyTest {
     assertThat(refunds().undecided().isZero()).isTrue();
   }
 
+  /** The first repair's correction of 200.00 to 110.00 waits, and the answer makes that 20.00. */
+  @Test
+  void aDecisionsPlanCountsFromWhatTheReceiverHolds() {
+    shop.overpay("ann");
+    unpick.revoke("bot");
+    RepairView plan = planDecision(it -> Ruling.Verdict.rerun(it.action()));
+
+    assertThat(plan.money()).containsEntry("EUR", sum("-180.00", "180.00"));
+    assertShows(plan, "-180.00", "180.00");
+    assertThat(shop.operator.cost(plan.id()).largest().getFirst().before())
+        .isEqualByComparingTo("200");
+    assertThat(shop.operator.cost(plan.id()).freed().money()).isEmpty();
+
+    unpick.finish(applyExactly(plan));
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.settle();
+
+    assertThat(shop.payments("ann")).containsExactly(20_000L, -20_000L, 2000L);
+    assertShows(plan, "-180.00", "180.00");
+  }
+
+  @Test
+  void aPlanShowsTheWaitingCorrectionsThatItOnlyFrees() {
+    shop.overpay("ann");
+    unpick.revoke("bot");
+    assertThat(shop.operator.cost(1).waiting()).containsEntry("EUR", sum("-90.00", "90.00"));
+    RepairView plan = planDecision(Decision::keep);
+
+    RepairCost cost = shop.operator.cost(plan.id());
+    assertThat(cost.kinds()).isEmpty();
+    assertThat(cost.freed().money()).containsEntry("EUR", sum("-90.00", "90.00"));
+
+    unpick.finish(applyExactly(plan));
+    assertThat(shop.payments("ann")).containsExactly(20_000L, -20_000L, 11_000L);
+    assertThat(shop.operator.cost(1).waiting()).isEmpty();
+  }
+
+  @Test
+  void aPlanCountsFromWhatTheReceiverHolds_whileAnEarlierRepairIsWithheld() {
+    unpick.as("other").call(shop.credit, new Refunds.Amount("ann", 1000));
+    overpayByCredit("ann");
+    RepairView first =
+        unpick.order(
+            new Control.Revoke(
+                unpick.author(), List.of(new Ruling.Revoke("bot", 0, Long.MAX_VALUE)), false));
+    approve("EUR", "1");
+    unpick.await(first, RepairView.State.NEEDS_APPROVAL);
+
+    assertShows(unpick.plan("other"), "-100.00", "100.00");
+  }
+
+  @Test
+  void aPaymentThatHasNotLeftCountsInFull() {
+    unpick.receivers().behave(shop.refund, _ -> Outcome.notSent("refused connection", 0));
+    overpayByCredit("ann");
+    unpick.advance(Duration.ofSeconds(1));
+    RepairView plan = unpick.plan("bot");
+    unpick.receivers().behave(shop.refund, _ -> Outcome.done(""));
+
+    assertShows(plan, "5.00", "5.00");
+    unpick.finish(applyExactly(plan));
+    assertShows(plan, "5.00", "5.00");
+  }
+
+  @Test
+  void aPaymentThatFailsAfterItWasDraftedCountsInFull() {
+    unpick.settleAfterEachWrite(false);
+    unpick.receivers().behave(shop.refund, _ -> Outcome.notSent("no connection", 0));
+    unpick
+        .cluster()
+        .setConditions(
+            new Conditions() {
+              @Override
+              public long receiverDelay(int group) {
+                return 5_000_000;
+              }
+            });
+    overpayByCredit("ann");
+    RepairView plan = unpick.plan("bot");
+    unpick.advance(Duration.ofSeconds(10));
+
+    Sum shown = unpick.show(plan).money().get("EUR");
+    KnownBug.stillBreaks(() -> assertThat(shown).isEqualTo(sum("5.00", "5.00")));
+  }
+
+  private RepairView planDecision(Function<Decision, Ruling.Verdict> answer) {
+    var verdicts = unpick.decisions().stream().map(answer).toList();
+    RepairView plan = unpick.plan("nobody");
+    unpick.order(new Control.Decide(unpick.author(), plan.id(), verdicts));
+    return unpick.await(plan, RepairView.State.PLANNED);
+  }
+
+  private RepairView applyExactly(RepairView plan) {
+    RepairView.Total shown = plan.total();
+    return unpick.order(
+        new Control.Apply(
+            unpick.author(),
+            plan.id(),
+            shown.outside(),
+            null,
+            null,
+            shown.scaledTo(shown.outside())));
+  }
+
+  private void assertShows(RepairView repair, String net, String gross) {
+    assertThat(shop.operator.cost(repair.id()).kinds().getFirst().changed())
+        .isEqualTo(sum(net, gross))
+        .isEqualTo(unpick.show(repair).money().get("EUR"));
+  }
+
   @Test
   void anApprovalIsRefusedPastItsLimit_orInAnotherCurrency() {
     overpayByCredit("ann");
@@ -89,6 +202,10 @@ final class MoneyTest {
     unpick.cluster().groups().forEach(Group::restart);
     unpick.advance(Duration.ofSeconds(3));
     assertThat(shop.payments("ann")).containsExactly(9500L);
+    assertThat(unpick.show(plan).next().need())
+        .contains("EUR 90.00 gross, past its limit of EUR 50");
+    assertThatThrownBy(() -> unpick.order(new Control.Apply(unpick.author(), 1, null)))
+        .hasMessageContaining("name a higher one (--max");
 
     unpick.finish(approve("EUR", "90"));
     assertThat(shop.payments("ann")).containsExactly(9500L, -9500L, 500L);

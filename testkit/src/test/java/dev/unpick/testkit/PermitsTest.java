@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.NextSteps.Verb;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
@@ -182,6 +183,8 @@ final class PermitsTest {
     assertThat(shop.cents(shop.transfer)).containsExactly(200L);
     RepairView takeBack = unpick.order(new Control.Show(3));
     assertThat(takeBack.state()).isEqualTo(NEEDS_APPROVAL);
+    assertThat(withheld.next().orders()).containsExactly(Verb.APPLY, Verb.STOP);
+    assertThat(takeBack.next().orders()).containsExactly(Verb.APPLY);
     shop.apply("olga", takeBack, 1L, null);
     assertThat(shop.cents(shop.transfer)).containsExactly(200L, -200L, 100L);
   }

@@ -3,6 +3,7 @@ package dev.unpick.cli.repair;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.client.RefusedException;
+import dev.unpick.model.api.NextSteps;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.OutsideCount;
@@ -16,7 +17,6 @@ import dev.unpick.terminal.TerminalCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,24 +36,13 @@ public record Following(Terminal terminal, Connection connection, long id) {
     }
   }
 
-  /** For one that needs approval. Only what a person has ordered can be. */
-  static boolean mayBeStopped(RepairView repair) {
-    return repair.needed() == null
-        && !List.of("take-back", "follow-up", "redo", "lost")
-            .contains(repair.orders().getFirst().command());
-  }
-
-  static long limitFor(RepairView repair) {
-    return repair.defaultLimit(repair.total());
-  }
-
   /**
    * One that was set before stays. It is named unless the repair is a plan, since an approval that
    * arrives at {@code needs-approval} without one raises it.
    */
   static @Nullable Long limitOfPlainApproval(RepairView repair) {
     if (repair.outsideLimit() == null) {
-      return limitFor(repair);
+      return repair.next().outsideLimit();
     }
     return repair.state() == RepairView.State.PLANNED ? null : repair.outsideLimit();
   }
@@ -170,13 +159,12 @@ public record Following(Terminal terminal, Connection connection, long id) {
             || summary.services().stream()
                 .flatMap(impact -> impact.outside().values().stream())
                 .anyMatch(kind -> kind.awaitingDecision() > 0);
+    NextSteps next = repair.next();
     String apply =
-        "unpick repair apply %d --limit %d".formatted(id, limitFor(repair))
-            + (repair.total().past(repair.moneyLimit()).isEmpty()
-                ? ""
-                : repair.total().past(Map.of()).stream()
-                    .map(it -> " --max " + it.replace(' ', '='))
-                    .collect(Collectors.joining()));
+        "unpick repair apply %d --limit %d".formatted(id, next.outsideLimit())
+            + next.moneyLimit().entrySet().stream()
+                .map(it -> " --max " + it.getKey() + "=" + it.getValue().toPlainString())
+                .collect(Collectors.joining());
     var steps = new ArrayList<String>();
     repair.openQuestions().forEach(question -> steps.add(DecisionCommand.toShow(question)));
     switch (repair.lacksOnlyTheAbsent() ? RepairView.State.PLANNED : repair.state()) {
@@ -190,10 +178,10 @@ public record Following(Terminal terminal, Connection connection, long id) {
         steps.add("unpick repair discard " + id + " --reason TEXT");
       }
       case NEEDS_APPROVAL -> {
-        if (!repair.waitsForAnswer()) {
+        if (next.orders().contains(NextSteps.Verb.APPLY)) {
           steps.add(apply);
         }
-        if (mayBeStopped(repair)) {
+        if (next.orders().contains(NextSteps.Verb.STOP)) {
           steps.add("unpick repair stop " + id + " --reason TEXT");
         }
       }

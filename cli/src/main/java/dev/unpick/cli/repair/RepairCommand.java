@@ -171,7 +171,8 @@ public final class RepairCommand {
         paramLabel = "CURRENCY=AMOUNT",
         description =
             "The same past this much gross money, as in EUR=5000.00. Repeat it for each currency."
-                + " Default: in proportion to --limit.")
+                + " Default: in proportion to --limit. Refused if none of the plan's effects"
+                + " declares its worth.")
     private @Nullable Map<String, BigDecimal> money;
 
     @Option(

@@ -23,16 +23,11 @@ class ShownPlansTest {
 
   private static RepairView annsRepair(
       RepairView.State state, int amendments, Long limit, RepairView.Total total) {
-    return annsRepair("amend", state, amendments, limit, total);
-  }
-
-  private static RepairView annsRepair(
-      String order, RepairView.State state, int amendments, Long limit, RepairView.Total total) {
     return new RepairView(
         1,
         state,
         List.of(new Ruling.Amend(amendments)),
-        List.of(new RepairView.Order(order, "ann", "a file", 1)),
+        List.of(new RepairView.Order("amend", "ann", "a file", 1)),
         0,
         limit,
         null,
@@ -53,6 +48,7 @@ class ShownPlansTest {
         null,
         total,
         List.of(),
+        null,
         null);
   }
 
@@ -67,14 +63,6 @@ class ShownPlansTest {
     assertThat(bob.ordersSeen(annsPlan(1))).isEqualTo(1);
     assertThat(bob.ordersSeen(annsPlan(20))).isZero();
     assertThat(ann.ordersSeen(annsPlan(20))).isEqualTo(1);
-  }
-
-  @Test
-  void noStopIsSuggestedForATakeBack() {
-    var waits = RepairView.State.NEEDS_APPROVAL;
-
-    assertThat(Following.mayBeStopped(annsRepair(waits, 1))).isTrue();
-    assertThat(Following.mayBeStopped(annsRepair("take-back", waits, 1, null, null))).isFalse();
   }
 
   @Test

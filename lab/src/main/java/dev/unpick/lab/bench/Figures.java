@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a run reports, by name and in order. It is right only if all its errors are zero. */
 public final class Figures implements TerminalCommand.Judged {
+  static final String UNSERVED = "unserved_writes";
+
   private final Map<String, Long> errors = new LinkedHashMap<>();
   private final Map<String, @Nullable Object> values = new LinkedHashMap<>();
 
@@ -42,6 +44,20 @@ public final class Figures implements TerminalCommand.Judged {
   @Override
   public int exitCode() {
     return errors.values().stream().allMatch(count -> count == 0) ? 0 : 1;
+  }
+
+  /** A sentence on a thing such as "The repair". A write that was not served is no wrong answer. */
+  public String verdict(String subject) {
+    if (exitCode() == 0) {
+      return subject + " is right.";
+    }
+    boolean isWrong =
+        errors.entrySet().stream()
+            .anyMatch(it -> it.getValue() != 0 && !it.getKey().equals(UNSERVED));
+    return isWrong
+        ? subject + " is WRONG."
+        : "FAILED: the cluster did not serve %d of the live writes. The checks found nothing wrong."
+            .formatted(errors.get(UNSERVED));
   }
 
   @JsonValue

@@ -40,7 +40,7 @@ abstract class Scenario extends TerminalCommand {
             .put("cores", Runtime.getRuntime().availableProcessors());
     terminal.say(figures.lines());
     if (figures.isChecked()) {
-      terminal.say(figures.exitCode() == 0 ? "The run is right." : "The run is WRONG.");
+      terminal.say(figures.verdict("The run"));
     }
     return figures;
   }

@@ -190,7 +190,7 @@ public final class Trial implements AutoCloseable {
     if (measuresMemory) {
       memory.report(figures);
     }
-    figures.error("unserved_writes", traffic().unserved());
+    figures.error(Figures.UNSERVED, traffic().unserved());
     traffic().close();
     var checker = new Checker(bed, terminal);
     checker.check(traffic().acknowledgements(), fault, figures);

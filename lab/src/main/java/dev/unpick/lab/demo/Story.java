@@ -194,7 +194,7 @@ final class Story {
         """);
     Figures figures = trial.check(plant);
     terminal.say("\n" + figures.errorLines() + "\n");
-    say(figures.exitCode() == 0 ? "The repair is right." : "The repair is WRONG.");
+    say(figures.verdict("The repair"));
     return figures;
   }
 

@@ -230,6 +230,7 @@ final class OrdersInForce {
         null,
         null,
         List.of(),
+        null,
         null);
   }
 }

@@ -23,6 +23,10 @@ final class PaymentProvider implements Receiver {
   private final Map<String, Payment> balances = new TreeMap<>();
   private final Set<String> carriedOut = new HashSet<>();
   private final Set<String> refused = new HashSet<>();
+
+  /** The sales with an attempt that may not have arrived. A plan counts on one that is out. */
+  final Set<Integer> doubted = new HashSet<>();
+
   int troublePercent;
   boolean isBusy;
   long attempts;
@@ -37,7 +41,9 @@ final class PaymentProvider implements Receiver {
   public Outcome attempt(Attempt attempt) {
     String key = attempt.key();
     String text = "<" + key + ">";
+    Payment payment = Json.read(attempt.payload(), Payment.class);
     if (isBusy) {
+      doubted.add(payment.sale());
       return Outcome.notSent(text, 0);
     }
     attempts++;
@@ -49,11 +55,13 @@ final class PaymentProvider implements Receiver {
       refused.add(key);
       return Outcome.refused(text);
     }
-    Payment payment = Json.read(attempt.payload(), Payment.class);
     if (trouble < 2 && carriedOut.add(key)) {
       Payment change = attempt.verb() == Attempt.Verb.VOID ? payment.opposite() : payment;
       book(change);
       listener.accept(change, attempt);
+    }
+    if (trouble != 0) {
+      doubted.add(payment.sale());
     }
     return trouble == 0
         ? Outcome.done(Json.write(Map.of("fee", payment.fee())))

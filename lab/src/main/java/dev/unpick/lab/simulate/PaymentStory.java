@@ -266,7 +266,7 @@ final class PaymentStory {
     var reading = new Reading(view, sales.count(), changes);
     var _ = questions();
     shown.checkPlan(
-        reading, sales.changesIfTurned(bot), changes.keySet().stream().allMatch(this::isQuiet));
+        reading, sales.changesIfTurned(bot), changes.keySet().stream().allMatch(this::isKnown));
     return reading;
   }
 
@@ -274,6 +274,14 @@ final class PaymentStory {
     return !irregular.contains(sale)
         && !holds.askedSales.contains(sale)
         && provider.holds(sale).equals(sales.right(sale).stream().toList());
+  }
+
+  /** Whether Unpick can know what the provider holds, though that may not be right yet. */
+  private boolean isKnown(int sale) {
+    return isQuiet(sale)
+        || (!irregular.contains(sale)
+            && !holds.askedSales.contains(sale)
+            && !provider.doubted.contains(sale));
   }
 
   private List<OutsideEffect> listed(RepairView repair) {

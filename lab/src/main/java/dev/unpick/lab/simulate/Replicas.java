@@ -9,6 +9,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import dev.unpick.testkit.Group;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,15 +52,18 @@ final class Replicas {
   Batch committed(int partition, Batch batch) {
     var all = new ArrayList<>(batch.puts());
     all.addAll(watches.get(partition - 1).apply(batch));
-    List<Batch.Put> kept =
-        all.stream()
-            .filter(put -> put.space() < Spaces.ofEpoch(0) && put.space() != Spaces.REVISION_INDEX)
-            .toList();
+    List<Batch.Put> kept = all.stream().filter(Replicas::isKept).toList();
     stores
         .get(partition - 1)
         .apply(new Batch(batch.id(), batch.follows(), kept, List.of(), batch.records(), 0));
     return new Batch(
         batch.id(), batch.follows(), all, batch.clears(), batch.records(), batch.expireBefore());
+  }
+
+  private static boolean isKept(Batch.Put put) {
+    return put.space() >= Spaces.ofRevisions(0)
+        ? put.key()[0] == Tables.Revisions.HOLDINGS
+        : put.space() < Spaces.ofEpoch(0) && put.space() != Spaces.REVISION_INDEX;
   }
 
   /** That of a partition's last live action, or 0. */

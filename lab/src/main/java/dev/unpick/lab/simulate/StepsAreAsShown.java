@@ -14,10 +14,10 @@ import java.util.stream.Stream;
 
 /** Plans, questions and debts agree with what the provider holds, and with what is right. */
 record StepsAreAsShown(Sales sales, PaymentProvider provider) implements Checker {
-  /** Its sums are known only if none of its sales has anything open. */
-  void checkPlan(Reading plan, Map<Integer, Optional<Payment>> right, boolean isQuiet) {
+  /** Its sums are known only if nothing about its sales is in doubt, or with a person. */
+  void checkPlan(Reading plan, Map<Integer, Optional<Payment>> right, boolean isKnown) {
     require(plan.changes().equals(right), () -> "It should show " + right + ": " + plan);
-    if (isQuiet) {
+    if (isKnown) {
       var sums = new TreeMap<String, BigDecimal>();
       right.forEach(
           (sale, to) ->

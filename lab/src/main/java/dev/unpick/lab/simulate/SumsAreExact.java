@@ -1,6 +1,7 @@
 package dev.unpick.lab.simulate;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.core.history.Holdings;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
@@ -15,10 +16,14 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A repair's sums of money and of counters are those of its revisions, and keep to its limit. */
+/**
+ * A repair's sums of money and of counters are those of its revisions, and keep to its limit.
+ * {@link StepsAreAsShown} checks that its money starts from what a receiver really holds.
+ */
 record SumsAreExact(Application application, Replicas replicas) implements Checker {
   /** It has no minor unit. */
   static final String CURRENCY = "JPY";
@@ -27,6 +32,8 @@ record SumsAreExact(Application application, Replicas replicas) implements Check
   public void repairDone(RepairView repair) {
     var money = new ArrayList<Sum>();
     var counters = new ArrayList<Sum>();
+    List<Long> epochs =
+        repair.partitions().stream().map(RepairView.Share::epoch).distinct().toList();
     for (Store store : replicas.stores()) {
       new Archive(store)
           .forEachRevised(
@@ -36,7 +43,8 @@ record SumsAreExact(Application application, Replicas replicas) implements Check
                   Run before =
                       last == 0 ? action.action().run() : action.revisions().get(last - 1).run();
                   Run after = action.revisions().get(last).run();
-                  money.add(change(postings(before), postings(after)));
+                  var holdings = Holdings.ofClosedEpochs(store, epochs, action.action().position());
+                  money.add(change(postings(held(before, holdings)), postings(after.effects())));
                   counters.add(change(adds(before), adds(after)));
                 }
               });
@@ -62,8 +70,15 @@ record SumsAreExact(Application application, Replicas replicas) implements Check
     }
   }
 
-  private static Map<Object, Long> postings(Run run) {
-    return run.effects().stream()
+  private static List<Run.Effect> held(Run recorded, Holdings holdings) {
+    return Stream.concat(
+            recorded.effects().stream().filter(it -> !holdings.byName().containsKey(it.name())),
+            holdings.byName().values().stream().flatMap(Optional::stream))
+        .toList();
+  }
+
+  private static Map<Object, Long> postings(List<Run.Effect> effects) {
+    return effects.stream()
         .filter(effect -> effect.kind().equals("posting"))
         .collect(
             Collectors.toMap(

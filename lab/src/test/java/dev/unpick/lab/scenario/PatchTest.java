@@ -78,6 +78,18 @@ class PatchTest extends Scenario {
   }
 
   @Test
+  void aPatchCannotStartInTheFuture() {
+    deployTheFix();
+    var tomorrow =
+        new TimeRange((unpick.now().getEpochSecond() + 86_400) * 1_000_000, Long.MAX_VALUE);
+    var order = new PatchOrder(Office.ORDER.service(), Office.ORDER.name(), 1, 2, tomorrow);
+    var operator = unpick.cluster().inspector(Viewer.operator("olga"));
+
+    assertThatThrownBy(() -> operator.patch(unpick.author(), order))
+        .hasMessageContaining("starts in the future");
+  }
+
+  @Test
   void theMendedVersionMustBeDeployed() {
     assertThatThrownBy(() -> unpick.patch(Office.ORDER, 1, 2))
         .hasMessageContaining("Deploy version 2 first");

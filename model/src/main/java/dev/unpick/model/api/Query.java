@@ -9,6 +9,7 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Snapshot;
+import dev.unpick.model.history.Status;
 import dev.unpick.model.view.ActionLabel;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.AffectedAction;
@@ -83,13 +84,23 @@ public sealed interface Query extends Command {
   record SumCost(Repair repair, @Nullable String cursor) implements Query {}
 
   /**
-   * Goes on with a search for the money that hangs on a repair's open decisions. Answered with
-   * {@link Undecided}.
+   * Goes on with a search for the outside effects that hang on a part of a repair. Answered with
+   * {@link Dependents}.
    *
    * @param search 0 to start one
    * @param step null to end it
    */
-  record SumUndecided(Repair repair, long search, @Nullable SearchStep step) implements Query {}
+  record SumDependents(Repair repair, From from, long search, @Nullable SearchStep step)
+      implements Query {
+    /** Where it starts. */
+    public enum From {
+      OPEN_DECISIONS,
+      /** The decisions that its plan ends. Only the effects that wait count. */
+      ENDED_DECISIONS,
+      /** The actions that took the answers to the effects which its plan changes. */
+      RESULTS
+    }
+  }
 
   /**
    * Some open decisions.
@@ -277,16 +288,18 @@ public sealed interface Query extends Command {
   record Outside(List<OutsideEffect> items, @Nullable String next)
       implements Answer, Listing<OutsideEffect> {}
 
-  record Cost(List<RepairCost.OfKind> kinds, List<RepairCost.Item> largest) {}
+  record Cost(
+      List<RepairCost.OfKind> kinds, List<RepairCost.Item> largest, Map<String, Sum> waiting) {}
 
   record Costs(List<Cost> items, @Nullable String next) implements Answer, Listing<Cost> {}
 
   /** All that a search has found in the partition so far. */
-  record Undecided(long search, SearchStep.Result result, List<RepairCost.OfKind> kinds)
+  record Dependents(
+      long search, SearchStep.Result result, List<RepairCost.OfKind> kinds, RepairView.Total total)
       implements Answer {}
 
   /** What has become of an action that a repair had left for a person. */
-  record Settled(String handler, boolean isUndone, boolean isKept) {}
+  record Settled(String handler, Status status) {}
 
   record Settlements(List<Settled> items, @Nullable String next)
       implements Answer, Listing<Settled> {}

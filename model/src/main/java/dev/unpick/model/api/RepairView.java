@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,10 +59,17 @@ public record RepairView(
     @Nullable Turn turn,
     @Nullable Total needed,
     List<Long> followUps,
-    @Nullable String secondApproval) {
+    @Nullable String secondApproval,
+    @Nullable NextSteps next) {
 
   public RepairView {
     followUps = Objects.requireNonNullElse(followUps, List.of()); // Earlier exports lack it.
+    next = Objects.requireNonNullElse(next, NextSteps.NONE);
+  }
+
+  @Override
+  public NextSteps next() {
+    return Objects.requireNonNull(next);
   }
 
   /** Whether its outside effects wait for an answer. */
@@ -88,13 +96,6 @@ public record RepairView(
   /** What an approval has to allow. */
   public Total total() {
     return needed == null ? Total.of(partitions) : needed;
-  }
-
-  /** The limit on outside effects of an approval that names none. One that still suffices stays. */
-  public long defaultLimit(Total approved) {
-    return outsideLimit != null && approved.outside <= outsideLimit
-        ? outsideLimit
-        : approved.outsideWithRoom();
   }
 
   public List<Question> openQuestions() {
@@ -160,7 +161,8 @@ public record RepairView(
         turn,
         needed,
         followUps,
-        secondApproval);
+        secondApproval,
+        next);
   }
 
   /** A repair's stage. */
@@ -190,14 +192,32 @@ public record RepairView(
 
   /** Some outside effects, and by currency the money that they move. */
   public record Total(long outside, Map<String, Sum> money) {
+    public static final Total NONE = new Total(0, Map.of());
+
     public static Total of(List<Share> shares) {
       return new Total(
           shares.stream().mapToLong(it -> it.tally().outsideCount()).sum(), moneyOf(shares));
     }
 
+    /** As in "9 outside effects and GBP 2210.00 gross". */
+    public String text() {
+      return outside
+          + (outside == 1 ? " outside effect" : " outside effects")
+          + (money.isEmpty() ? "" : " and " + Sum.grossText(money));
+    }
+
+    public Total plus(Total other) {
+      return new Total(outside + other.outside, Sum.byName(Stream.of(money, other.money)));
+    }
+
     /** A plan follows live traffic, so an approval leaves it a tenth more, and twenty. */
     public long outsideWithRoom() {
       return outside + outside / 10 + 20;
+    }
+
+    /** The limit on outside effects of an approval that names none. One that suffices stays. */
+    public long defaultLimit(@Nullable Long standing) {
+      return standing != null && outside <= standing ? standing : outsideWithRoom();
     }
 
     /** The gross sums that so many effects would come to, if they were like these. */
@@ -235,6 +255,7 @@ public record RepairView(
    * A plan's counts, which an approval can quote.
    *
    * @param after stands for the repairs that were published before it was drafted
+   * @param reExecuted with the kept ones, as a plan of any release has it
    * @param money by currency. It is null if an earlier release showed the plan
    * @param drift stands for all that other repairs have changed in the plan. It is null likewise
    */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +37,13 @@ public record Sum(BigDecimal net, BigDecimal gross) {
   @JsonIgnore
   public boolean isZero() {
     return gross.signum() == 0 && net.signum() == 0;
+  }
+
+  /** As in "EUR 90.00 and GBP 5.00 gross". */
+  public static String grossText(Map<String, Sum> byCurrency) {
+    return byCurrency.entrySet().stream()
+        .map(it -> it.getKey() + " " + it.getValue().gross.toPlainString())
+        .collect(Collectors.joining(" and ", "", " gross"));
   }
 
   /** Adds up the sums of each name. */

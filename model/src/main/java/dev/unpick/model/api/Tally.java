@@ -50,9 +50,29 @@ public record Tally(
     return Objects.requireNonNull(counters);
   }
 
-  public record Actions(long undone, long reExecuted, long awaitingDecision) {
+  /** Releases before 0.7.0 stored no {@code kept}, and counted those as re-executed. */
+  public record Actions(long undone, long reExecuted, long awaitingDecision, @Nullable Long kept) {
+    public static final Actions NONE = new Actions(0, 0, 0, 0L);
+
+    public Actions {
+      kept = Objects.requireNonNullElse(kept, 0L);
+    }
+
+    @Override
+    public Long kept() {
+      return Objects.requireNonNull(kept);
+    }
+
+    public Actions plus(Actions other) {
+      return new Actions(
+          undone + other.undone,
+          reExecuted + other.reExecuted,
+          awaitingDecision + other.awaitingDecision,
+          kept() + other.kept());
+    }
+
     public long total() {
-      return undone + reExecuted + awaitingDecision;
+      return undone + reExecuted + awaitingDecision + kept();
     }
   }
 

@@ -37,7 +37,7 @@ public final class RunCodec {
           i -> new Reads.Remote(i.count(), i.row(), i.position(), i.mask(), i.cells(), i.flag()));
   static final Codec<Write> WRITE = new Codec<>(RunCodec::writeWrite, RunCodec::readWrite);
   static final Codec<Call> CALL = new Codec<>(RunCodec::writeCall, RunCodec::readCall);
-  static final Codec<Run.Effect> EFFECT =
+  public static final Codec<Run.Effect> EFFECT =
       new Codec<>(
           (o, e) -> o.text(e.name()).text(e.kind()).text(e.reference()).text(e.payload()),
           i -> new Run.Effect(i.text(), i.text(), i.text(), i.text()));

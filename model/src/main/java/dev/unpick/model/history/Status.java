@@ -9,7 +9,9 @@ public enum Status {
   AWAITING_DECISION(1),
   UNDONE(2),
   RE_EXECUTED(2),
-  COMPENSATED(2);
+  COMPENSATED(2),
+  /** A person has let it stand, though it may rest on wrong values. */
+  KEPT(2);
 
   private final int rank;
 

@@ -1,5 +1,6 @@
 package dev.unpick.model.view;
 
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Sum;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -13,20 +14,30 @@ import java.util.stream.Collectors;
  *
  * @param largest the greatest changes in each currency
  * @param counters by field, the changes to what actions add
- * @param undecidedIsWhole false if more hangs on its open decisions than could be searched
+ * @param undecidedIsWhole false if more hangs on decisions or results than could be searched
+ * @param waiting by currency, the money of its effects that a release would let go
+ * @param freed earlier repairs' effects that wait for decisions which a plan ends, and that it does
+ *     not change. They leave on their own approvals, unless another decision holds them too
+ * @param afterResults the effects, and their present worth, that rest on receivers' answers to
+ *     those which a plan changes. Follow-ups may change them, within its limits
+ * @param notes what the tables leave out, in sentences
  */
 public record RepairCost(
     long repair,
     List<OfKind> kinds,
     List<Item> largest,
     Map<String, Sum> counters,
-    boolean undecidedIsWhole) {
+    boolean undecidedIsWhole,
+    Map<String, Sum> waiting,
+    RepairView.Total freed,
+    RepairView.Total afterResults,
+    List<String> notes) {
   private static final int LARGEST = 10;
 
   /**
    * The outside effects of one kind in one currency.
    *
-   * @param changed what is right, less what was requested before
+   * @param changed what is right, less what the receivers held when it was drafted
    * @param unfinished the part of that which is pending, or awaits a decision
    * @param left the part that a person has left as it is
    * @param undecided what the effects are now worth that the repair's open decisions could change

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param flows how the damage travels between services
  * @param outsideCount how many outside effects it sends or compensates: what an approval limits
  * @param relapses how many actions in doubt go back to a value that had been put right
- * @param withoutExamples the partitions that did not answer when asked for examples
- * @param kept how many of the re-executed actions a person has only kept
+ * @param withoutExamples the partitions that did not answer when asked for examples, or for what
+ *     has been decided since
+ * @param kept as in {@code actions}
  */
 public record RepairSummary(
     RepairView repair,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
@@ -41,6 +42,13 @@ final class AmendmentCellsTest {
     assertThat(test.get(open, "tea")).isFalse();
     assertThat(test.get(cents, "tea")).isEqualTo(450);
     assertThat(test.get(weight, "tea")).isEqualTo(new BigDecimal("3.00"));
+  }
+
+  @Test
+  void anAmendmentThatNamesNothingIsRefused() {
+    assertThatThrownBy(() -> test.amend(Amendment.replace(insert, Json.MAPPER.createObjectNode())))
+        .hasMessageContaining("names nothing to change");
+    assertThat(test.repairs()).isEmpty();
   }
 
   @Test

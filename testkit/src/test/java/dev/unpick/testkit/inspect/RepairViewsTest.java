@@ -40,7 +40,7 @@ class RepairViewsTest {
     Teashop.spoil(test, 3);
     RepairSummary summary = inspector.summary(test.plan("pricer").id());
 
-    assertThat(summary.actions()).isEqualTo(new Tally.Actions(1, 6, 0));
+    assertThat(summary.actions()).isEqualTo(new Tally.Actions(1, 6, 0, 0L));
     assertThat(summary.outsideCount()).isEqualTo(3);
     assertThat(summary.flows())
         .extracting(flow -> flow.from() + ">" + flow.to())
@@ -208,6 +208,6 @@ class RepairViewsTest {
     own.decide(new Ruling.Verdict(remark, Ruling.Choice.UNDO, "", 0));
 
     assertThat(Teashop.inspect(own).summary(repair).actions())
-        .isEqualTo(new Tally.Actions(before.undone() + 1, before.reExecuted(), 1));
+        .isEqualTo(new Tally.Actions(before.undone() + 1, before.reExecuted(), 1, 0L));
   }
 }

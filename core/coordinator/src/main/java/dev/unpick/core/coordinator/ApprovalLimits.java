@@ -5,6 +5,9 @@ import dev.unpick.model.api.RepairView;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,28 @@ record ApprovalLimits(@Nullable Long outside, @Nullable Map<String, BigDecimal> 
     }
     List<String> sums = total.past(money);
     return sums.isEmpty() ? null : "It moves " + String.join(" and ", sums) + " gross";
+  }
+
+  /** As in "EUR 5 and GBP 2". */
+  String moneyText() {
+    return money == null || money.isEmpty()
+        ? "no money"
+        : new TreeMap<>(money)
+            .entrySet().stream()
+                .map(it -> it.getKey() + " " + it.getValue().toPlainString())
+                .collect(Collectors.joining(" and "));
+  }
+
+  /** As a clause, which is empty if there are none. */
+  String text() {
+    var parts = new StringJoiner(" and ", ", with a limit of ", "").setEmptyValue("");
+    if (outside != null) {
+      parts.add(new RepairView.Total(outside, Map.of()).text());
+    }
+    if (money != null) {
+      parts.add(moneyText());
+    }
+    return parts.toString();
   }
 
   /** With those that it lacks set in proportion to what was approved. */

@@ -47,7 +47,7 @@ record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
     if (!waits()) {
       return limited.outsideLimit;
     }
-    return basis == null ? null : view.defaultLimit(basis);
+    return basis == null ? null : basis.defaultLimit(view.outsideLimit());
   }
 
   private @Nullable Map<String, BigDecimal> money(RepairView.@Nullable Total basis) {

@@ -97,7 +97,13 @@ final class Orders {
           once(
               c,
               c.author(),
-              () -> repairStore.create(List.of(c.patch()), "patch", c.author(), now));
+              () -> {
+                require(
+                    c.patch().sinceMicros() <= Math.max(now, c.patch().lastClock()),
+                    Problem.BAD_REQUEST,
+                    "The patch starts in the future, so it would find no action. Check its time");
+                return repairStore.create(List.of(c.patch()), "patch", c.author(), now);
+              });
       case Control.Refuse c ->
           once(
               c,

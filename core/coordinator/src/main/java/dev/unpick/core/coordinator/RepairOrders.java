@@ -5,6 +5,7 @@ import static dev.unpick.core.coordinator.Orders.require;
 import dev.unpick.model.api.Claimed;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import java.math.BigDecimal;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** The orders that say what becomes of a repair: apply, discard, stop and reopen. */
 final class RepairOrders {
   private static final String READ_AGAIN = ". Read it again";
+  private static final String RAISE_MONEY =
+      ". Somebody has named that limit, so name a higher one (--max, or moneyLimit)";
 
   private final RepairStore repairStore;
   private final Reversals reversals;
@@ -96,7 +99,8 @@ final class RepairOrders {
               + (command.outsideLimit() == null ? READ_AGAIN : ""));
     }
     if (money != null && (waits || (isOpen && command.moneyLimit() != null))) {
-      requireWithin(view, money, command.moneyLimit() == null ? READ_AGAIN : "");
+      String advice = asked.isMoneyDefault() ? READ_AGAIN : RAISE_MONEY;
+      requireWithin(view, money, command.moneyLimit() == null ? advice : "");
     }
     boolean isMoneyDefault = asked.isMoneyDefault();
     long losses = repairStore.coordinatorState().losses;
@@ -189,15 +193,13 @@ final class RepairOrders {
         "The plan counts no money, so that limit would check nothing. A kind's worth counts in"
             + " plans that are drafted after it is deployed");
     List<String> past = plan.total().past(limit);
-    List<String> allowed =
-        limit.entrySet().stream().map(it -> it.getKey() + " " + it.getValue()).sorted().toList();
     require(
         past.isEmpty(),
         Problem.CONFLICT,
         "The plan moves "
             + String.join(" and ", past)
             + " gross, past the limit of "
-            + (allowed.isEmpty() ? "0" : String.join(" and ", allowed))
+            + new ApprovalLimits(null, limit).moneyText()
             + advice);
   }
 
@@ -308,22 +310,11 @@ final class RepairOrders {
     if (repair.phase() == Phase.DISCARDED || repair.phase().isStopped()) {
       return repair;
     }
+    String refusal = whyNotStop(repair);
+    if (refusal != null) {
+      throw new Refusal(Problem.CONFLICT, refusal);
+    }
     boolean hasEnded = repair.phase() == Phase.DONE;
-    require(
-        !hasEnded
-            || (repair.rulingsOf(Ruling.Reinstate.class).isEmpty()
-                && repair.rulingsOf(Ruling.Unblock.class).isEmpty()),
-        Problem.CONFLICT,
-        "Repair " + repair.id + " has let its agents in again. Revoke them instead");
-    require(
-        !hasEnded || !repair.unfinishedIn.isEmpty(),
-        Problem.CONFLICT,
-        "Repair " + repair.id + " is done. Reinstate its agents, or reopen its decisions");
-    require(
-        repair.kind == Repair.Kind.ORDERED,
-        Problem.CONFLICT,
-        "Repair " + repair.id + " only completes another, and ends by itself");
-
     if (repair.phase() == Phase.PLAN) {
       String author = command.author().principal();
       requireNoneAdded(
@@ -352,22 +343,39 @@ final class RepairOrders {
     return repair;
   }
 
+  /** Whether a stop would be taken, and change anything. */
+  static boolean wouldStop(Repair repair) {
+    return repair.phase() != Phase.DISCARDED
+        && !repair.phase().isStopped()
+        && whyNotStop(repair) == null;
+  }
+
+  private static @Nullable String whyNotStop(Repair repair) {
+    boolean hasEnded = repair.phase() == Phase.DONE;
+    String name = "Repair " + repair.id;
+    if (hasEnded
+        && !(repair.rulingsOf(Ruling.Reinstate.class).isEmpty()
+            && repair.rulingsOf(Ruling.Unblock.class).isEmpty())) {
+      return name + " has let its agents in again. Revoke them instead";
+    }
+    if (hasEnded && repair.unfinishedIn.isEmpty()) {
+      return name
+          + (repair.needed == null
+              ? " is done"
+              : " has ended, and only what it has caused since waits for approval")
+          + ". Reinstate its agents, or reopen its decisions";
+    }
+    return repair.kind == Repair.Kind.ORDERED
+        ? null
+        : name + " only completes another, and ends by itself";
+  }
+
   Repair reopen(Control.Reopen command, long now) {
     Repair repair = repairStore.findOrThrow(command.repair());
-
-    require(
-        repair.phase().isPublished() && !repair.isAutomatic() && repair.verdicts() > 0,
-        Problem.CONFLICT,
-        "Repair " + repair.id + " has applied nobody's decision or amendment");
-    Repair earlier = repair.reopenedBy == null ? null : repairStore.findOrThrow(repair.reopenedBy);
-    require(
-        !repair.phase().isStopped()
-            && (earlier == null
-                || earlier.phase() == Phase.DISCARDED
-                || earlier.phase() == Phase.STOPPED
-                || !reversals.of(earlier).isEmpty()),
-        Problem.CONFLICT,
-        "The decisions of repair " + repair.id + " have been taken back already");
+    String refusal = reversals.whyNotReopen(repair);
+    if (refusal != null) {
+      throw new Refusal(Problem.CONFLICT, refusal);
+    }
     return reversals.reopen(repair, command.author(), now);
   }
 }

@@ -269,13 +269,15 @@ final class RepairProgress {
 
   RepairView.Draft draft() {
     List<Tally> tallies = shares().stream().map(RepairView.Share::tally).toList();
-    List<Tally.Actions> actions =
-        tallies.stream().flatMap(tally -> tally.actions().values().stream()).toList();
+    Tally.Actions actions =
+        tallies.stream()
+            .flatMap(tally -> tally.actions().values().stream())
+            .reduce(Tally.Actions.NONE, Tally.Actions::plus);
     return new RepairView.Draft(
         coordinatorState.lastDone,
-        actions.stream().mapToLong(Tally.Actions::undone).sum(),
-        actions.stream().mapToLong(Tally.Actions::reExecuted).sum(),
-        actions.stream().mapToLong(Tally.Actions::awaitingDecision).sum(),
+        actions.undone(),
+        actions.reExecuted() + actions.kept(),
+        actions.awaitingDecision(),
         tallies.stream().mapToLong(Tally::outsideCount).sum(),
         RepairView.Total.of(shares()).money(),
         repair.lastDraft == null ? 0 : repair.lastDraft.drift());

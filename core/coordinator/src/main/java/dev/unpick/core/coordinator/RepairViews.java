@@ -91,7 +91,17 @@ record RepairViews(
         List.copyOf(repair.followUps),
         shown(repair) == RepairView.State.PLANNED
             ? second.whyNeeded(repair, sharesOf(repair))
-            : null);
+            : null,
+        new Guidance(
+                repairStore,
+                reversals,
+                second,
+                repair,
+                limited,
+                shown(repair),
+                repair.phase() == Phase.PLAN && isReadable(repair),
+                sharesOf(repair))
+            .steps());
   }
 
   private RepairView.@Nullable Draft draftOf(Repair repair) {

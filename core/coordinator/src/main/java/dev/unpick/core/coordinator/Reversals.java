@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a finished repair's rulings back, with a new repair. That only names them, so it is small
@@ -136,6 +137,20 @@ final class Reversals {
     reverse.payer = repair.id;
     repairStore.approve(reverse);
     repairStore.save(reverse);
+  }
+
+  @Nullable String whyNotReopen(Repair repair) {
+    if (!repair.phase().isPublished() || repair.isAutomatic() || repair.verdicts() == 0) {
+      return "Repair " + repair.id + " has applied nobody's decision or amendment";
+    }
+    Repair earlier = repair.reopenedBy == null ? null : repairStore.findOrThrow(repair.reopenedBy);
+    boolean stand =
+        !repair.phase().isStopped()
+            && (earlier == null
+                || earlier.phase() == Phase.DISCARDED
+                || earlier.phase() == Phase.STOPPED
+                || !of(earlier).isEmpty());
+    return stand ? null : "The decisions of repair " + repair.id + " have been taken back already";
   }
 
   /** Queues a repair that takes back another's decisions and amendments. */

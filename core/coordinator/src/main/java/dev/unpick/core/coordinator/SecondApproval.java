@@ -23,10 +23,28 @@ record SecondApproval(
 
   /** The approval of somebody who has been revoked since does not count. */
   boolean isLacking(Repair repair) {
+    return covers(repair) && standing(repair).size() < 2;
+  }
+
+  private boolean covers(Repair repair) {
     return !policy().equals(ApprovalPolicy.NONE)
         && (repair.kind == Repair.Kind.ORDERED || repair.kind == Repair.Kind.LOST)
-        && !repair.orders.getFirst().command().equals("unblock")
-        && repair.approvers.stream().filter(name -> counts(name, repair)).count() < 2;
+        && !repair.orders.getFirst().command().equals("unblock");
+  }
+
+  /** Those whose approvals count. */
+  List<String> standing(Repair repair) {
+    return repair.approvers.stream().filter(name -> counts(name, repair)).toList();
+  }
+
+  /** Whether one approver would be too few for a plan, or for what waits. */
+  boolean takesTwo(Repair payer, List<RepairView.Share> shares, RepairView.Total total) {
+    if (!covers(payer)) {
+      return false;
+    }
+    return payer.phase() == Phase.PLAN
+        ? excess(payer, shares) != null
+        : outsideExcess(payer, total) != null || whyHeld(payer, shares) != null;
   }
 
   /** Null if a plan needs no more approvers than it has, or than one. */

@@ -1,14 +1,18 @@
 package dev.unpick.core.inspect;
 
 import dev.unpick.core.review.ClusterSearch;
+import dev.unpick.model.api.Amount;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Query.SumDependents.From;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Sum;
+import dev.unpick.model.api.Tally;
 import dev.unpick.model.view.RepairCost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -20,6 +24,7 @@ final class Costing {
   private final RepairView view;
   private final Query.Repair repair;
   private final List<RepairCost.OfKind> kinds = new ArrayList<>();
+  private boolean isWhole = true;
 
   Costing(Partitions partitions, RepairView view) {
     this.partitions = partitions;
@@ -35,6 +40,7 @@ final class Costing {
     }
     gathering.lacksTheAbsent(view);
     var items = new ArrayList<RepairCost.Item>();
+    var waiting = new ArrayList<Map<String, Sum>>();
     gathering.readAll(
         where(
             share ->
@@ -46,15 +52,68 @@ final class Costing {
         (_, part) -> {
           kinds.addAll(part.kinds());
           items.addAll(part.largest());
+          waiting.add(part.waiting());
         });
-    boolean isWhole = partitions.all().stream().noneMatch(this::movesMoney) || addUndecided();
+    if (partitions.all().stream().anyMatch(this::movesMoney)) {
+      var _ = search(From.OPEN_DECISIONS, share -> any(share, it -> it.awaitingDecision() > 0));
+    }
+    RepairView.Total freed = RepairView.Total.NONE;
+    RepairView.Total afterResults = RepairView.Total.NONE;
+    if (view.state() == RepairView.State.PLANNED) {
+      freed =
+          search(
+              From.ENDED_DECISIONS, share -> any(share, it -> it.total() > it.awaitingDecision()));
+      afterResults = search(From.RESULTS, this::changesResults);
+    }
+    Map<String, Sum> waits = Sum.byName(waiting.stream());
     return gathering.wholeOrThrow(
         new RepairCost(
             view.id(),
             RepairCost.addUp(kinds),
             RepairCost.largestOf(items),
             Sum.byName(view.partitions().stream().map(share -> share.tally().counters())),
-            isWhole));
+            isWhole,
+            waits,
+            freed,
+            afterResults,
+            notes(waits, freed, afterResults)));
+  }
+
+  private List<String> notes(
+      Map<String, Sum> waiting, RepairView.Total freed, RepairView.Total afterResults) {
+    var notes = new ArrayList<String>();
+    if (freed.outside() > 0) {
+      notes.add(
+          "It also frees up to %s, which earlier repairs have approved and which wait for its decisions."
+              .formatted(freed.text()));
+    }
+    if (afterResults.outside() > 0) {
+      notes.add(
+          "Its receivers' answers may change up to another %s. That counts against its limits, so allow %d outside effects if it is not to ask again."
+              .formatted(afterResults.text(), view.total().plus(afterResults).outsideWithRoom()));
+    }
+    if (!waiting.isEmpty()) {
+      notes.add("Of its money, %s waits for open decisions.".formatted(Sum.grossText(waiting)));
+    }
+    if (kinds.stream().anyMatch(kind -> kind.currency().equals(Amount.UNKNOWN.currency()))) {
+      notes.add("XXX counts the effects whose service failed to give an amount.");
+    }
+    if (!isWhole) {
+      notes.add("More hangs on decisions, or on receivers' answers, than could be added up.");
+    }
+    return notes;
+  }
+
+  private static boolean any(RepairView.Share share, Predicate<Tally.Actions> wanted) {
+    return share.tally().actions().values().stream().anyMatch(wanted);
+  }
+
+  private boolean changesResults(RepairView.Share share) {
+    return partitions.catalog.ofPartition(share.partition()).service().effects().stream()
+        .anyMatch(
+            kind ->
+                kind.resultHandler().isPresent()
+                    && share.tally().outside().containsKey(kind.name()));
   }
 
   private List<Integer> where(Predicate<RepairView.Share> wanted) {
@@ -66,15 +125,10 @@ final class Costing {
         .anyMatch(kind -> kind.amount().isPresent());
   }
 
-  /** Returns whether the search reached its end. */
-  private boolean addUndecided() {
-    var search =
-        new ClusterSearch(
-            where(
-                share ->
-                    share.tally().actions().values().stream()
-                        .anyMatch(it -> it.awaitingDecision() > 0)));
-    var last = new TreeMap<Integer, Query.Undecided>();
+  /** Returns the total that it finds, and adds the sums by kind to the others. */
+  private RepairView.Total search(From from, Predicate<RepairView.Share> hasSources) {
+    var search = new ClusterSearch(where(hasSources));
+    var last = new TreeMap<Integer, Query.Dependents>();
     IntToLongFunction idIn =
         partition -> last.containsKey(partition) ? last.get(partition).search() : 0;
     while (!search.unanswered().isEmpty()) {
@@ -86,10 +140,12 @@ final class Costing {
           gathering.askAll(
               Partitions.asks(
                   asked,
-                  each -> new Query.SumUndecided(repair, idIn.applyAsLong(each), steps.get(each))),
-              Query.Undecided.class);
+                  each ->
+                      new Query.SumDependents(
+                          repair, from, idIn.applyAsLong(each), steps.get(each))),
+              Query.Dependents.class);
       for (int i = 0; i < asked.size(); i++) {
-        Query.Undecided answer = answers.get(i);
+        Query.Dependents answer = answers.get(i);
         if (answer == null) {
           search.skip(asked.get(i));
         } else {
@@ -101,12 +157,15 @@ final class Costing {
     partitions.tryAll(
         Partitions.asks(
             List.copyOf(last.keySet()),
-            each -> new Query.SumUndecided(repair, idIn.applyAsLong(each), null)));
+            each -> new Query.SumDependents(repair, from, idIn.applyAsLong(each), null)));
     if (search.isLost()) {
       throw new Refusal(
           Problem.UNAVAILABLE, "A leader changed while the sums were made. Ask again");
     }
     last.values().forEach(answer -> kinds.addAll(answer.kinds()));
-    return !search.isFull();
+    isWhole &= !search.isFull();
+    return last.values().stream()
+        .map(Query.Dependents::total)
+        .reduce(RepairView.Total.NONE, RepairView.Total::plus);
   }
 }

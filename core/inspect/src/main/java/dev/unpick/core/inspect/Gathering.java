@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -114,6 +115,10 @@ final class Gathering {
     var partial = new Partial(List.copyOf(silent.keySet()), Json.MAPPER.valueToTree(known));
     String detail = silent.firstEntry().getValue().getMessage();
     throw new Refusal(new Reply.Refused(Problem.UNAVAILABLE, detail, null, partial));
+  }
+
+  Set<String> silent() {
+    return silent.keySet();
   }
 
   boolean isWhole() {

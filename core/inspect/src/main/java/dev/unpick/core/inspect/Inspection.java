@@ -74,12 +74,9 @@ public final class Inspection implements Inspector {
     return Summaries.withExamples(partitions, partitions.repair(repair));
   }
 
-  /**
-   * A summary as published, without examples. It asks only the coordinator, so it is cheap to poll.
-   */
+  /** The same figures as {@link #summary}. Until a repair ends, it asks only the coordinator. */
   public RepairSummary counts(long repair) {
-    return Summaries.of(
-        partitions, partitions.repair(repair), List.of(), List.of(), Summaries.Answered.NONE);
+    return Summaries.withoutExamples(partitions, partitions.repair(repair));
   }
 
   @Override

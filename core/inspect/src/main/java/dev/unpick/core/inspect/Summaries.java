@@ -6,6 +6,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Status;
 import dev.unpick.model.view.AffectedAction;
 import dev.unpick.model.view.Diff;
 import dev.unpick.model.view.RepairSummary;
@@ -15,24 +16,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Adds up the partitions' tallies by service. */
 final class Summaries {
   private static final int EXAMPLES_PER_SERVICE = 5;
-  private static final Tally.Actions NO_ACTIONS = new Tally.Actions(0, 0, 0);
-
-  private static final Tally.Actions NOW_UNDONE = new Tally.Actions(1, 0, -1);
-  private static final Tally.Actions NOW_RE_EXECUTED = new Tally.Actions(0, 1, -1);
-
-  /**
-   * What answers have changed since a repair was published.
-   *
-   * @param counts by service and handler
-   */
-  record Answered(Map<String, Map<String, Tally.Actions>> counts, long kept) {
-    static final Answered NONE = new Answered(Map.of(), 0);
-  }
 
   private Summaries() {}
 
@@ -52,10 +39,12 @@ final class Summaries {
         silent.add(partitions.catalog.groupName(affected.get(i)));
       }
     }
-    return of(partitions, repair, examples, silent, settled(partitions, repair, silent));
+    return of(partitions, repair, examples, silent);
   }
 
-  private static Answered settled(Partitions partitions, RepairView repair, List<String> silent) {
+  /** By service and handler, what answers have changed since a repair was published. */
+  private static Map<String, Map<String, Tally.Actions>> settled(
+      Partitions partitions, RepairView repair, List<String> silent) {
     var changes = new TreeMap<String, Map<String, Tally.Actions>>();
     List<Integer> askers =
         repair.partitions().stream()
@@ -67,29 +56,38 @@ final class Summaries {
             .map(RepairView.Share::partition)
             .filter(it -> !silent.contains(partitions.catalog.groupName(it)))
             .toList();
-    var kept = new AtomicLong();
-    new Gathering(partitions)
-        .readAll(
-            askers,
-            Integer.MAX_VALUE,
-            cursor -> new Query.CountSettled(repair.id(), cursor),
-            Query.Settlements.class,
-            (partition, it) -> {
-              kept.addAndGet(it.isKept() ? 1 : 0);
-              changes
-                  .computeIfAbsent(partitions.service(partition), _ -> new TreeMap<>())
-                  .merge(
-                      it.handler(), it.isUndone() ? NOW_UNDONE : NOW_RE_EXECUTED, Summaries::plus);
-            });
-    return new Answered(changes, kept.get());
+    var gathering = new Gathering(partitions);
+    gathering.readAll(
+        askers,
+        Integer.MAX_VALUE,
+        cursor -> new Query.CountSettled(repair.id(), cursor),
+        Query.Settlements.class,
+        (partition, it) ->
+            changes
+                .computeIfAbsent(partitions.service(partition), _ -> new TreeMap<>())
+                .merge(it.handler(), answeredAs(it.status()), Tally.Actions::plus));
+    silent.addAll(gathering.silent());
+    return changes;
   }
 
-  static RepairSummary of(
+  private static Tally.Actions answeredAs(Status status) {
+    return new Tally.Actions(
+        status == Status.UNDONE ? 1 : 0,
+        status == Status.RE_EXECUTED ? 1 : 0,
+        -1,
+        status == Status.KEPT ? 1L : 0L);
+  }
+
+  static RepairSummary withoutExamples(Partitions partitions, RepairView repair) {
+    return of(partitions, repair, List.of(), new ArrayList<>());
+  }
+
+  private static RepairSummary of(
       Partitions partitions,
       RepairView repair,
       List<AffectedAction> examples,
-      List<String> silent,
-      Answered settled) {
+      List<String> silent) {
+    Map<String, Map<String, Tally.Actions>> settled = settled(partitions, repair, silent);
     var services = new ArrayList<RepairSummary.Impact>();
     var flows = new ArrayList<RepairSummary.Flow>();
     for (Deployment deployment : partitions.catalog.services()) {
@@ -100,7 +98,7 @@ final class Summaries {
               .map(RepairView.Share::tally)
               .toList();
       RepairSummary.Impact impact =
-          impact(service, tallies, examples, settled.counts.getOrDefault(service, Map.of()));
+          impact(service, tallies, examples, settled.getOrDefault(service, Map.of()));
       if (impact.actions().total() > 0) {
         services.add(impact);
       }
@@ -113,18 +111,22 @@ final class Summaries {
       sent.remove(service);
       sent.forEach((to, count) -> flows.add(new RepairSummary.Flow(service, to, count)));
     }
+    Tally.Actions actions =
+        services.stream()
+            .map(RepairSummary.Impact::actions)
+            .reduce(Tally.Actions.NONE, Tally.Actions::plus);
     return new RepairSummary(
         repair.withRulings(RepairView.withoutDecisions(repair.rulings())),
         repair.rulings().stream().mapToInt(Ruling::verdicts).sum(),
-        services.stream().map(RepairSummary.Impact::actions).reduce(NO_ACTIONS, Summaries::plus),
+        actions,
         services.stream().mapToLong(RepairSummary.Impact::published).sum(),
-        repair.partitions().stream().mapToLong(share -> share.tally().outsideCount()).sum(),
+        repair.total().outside(),
         repair.partitions().stream().mapToLong(share -> share.tally().wouldSucceed()).sum(),
         repair.partitions().stream().mapToLong(share -> share.tally().relapses()).sum(),
         services,
         flows,
         silent,
-        settled.kept);
+        actions.kept());
   }
 
   private static RepairSummary.Impact impact(
@@ -135,14 +137,14 @@ final class Summaries {
     var handlers = new TreeMap<>(settled);
     var outside = new TreeMap<String, Tally.Outside>();
     for (Tally tally : tallies) {
-      tally.actions().forEach((name, counts) -> handlers.merge(name, counts, Summaries::plus));
+      tally.actions().forEach((name, counts) -> handlers.merge(name, counts, Tally.Actions::plus));
       tally.outside().forEach((kind, counts) -> outside.merge(kind, counts, Summaries::plus));
     }
     handlers.values().removeIf(counts -> counts.total() == 0);
     var unlike = new HashSet<String>();
     return new RepairSummary.Impact(
         service,
-        handlers.values().stream().reduce(NO_ACTIONS, Summaries::plus),
+        handlers.values().stream().reduce(Tally.Actions.NONE, Tally.Actions::plus),
         tallies.stream().mapToLong(Tally::published).sum(),
         handlers,
         outside,
@@ -161,13 +163,6 @@ final class Summaries {
     return example.note().isEmpty()
         && (diff == null
             || (diff.cells().isEmpty() && diff.calls().isEmpty() && diff.outside().isEmpty()));
-  }
-
-  private static Tally.Actions plus(Tally.Actions one, Tally.Actions other) {
-    return new Tally.Actions(
-        one.undone() + other.undone(),
-        one.reExecuted() + other.reExecuted(),
-        one.awaitingDecision() + other.awaitingDecision());
   }
 
   private static Tally.Outside plus(Tally.Outside one, Tally.Outside other) {

@@ -34,6 +34,14 @@ public final class Balances {
     return entry == null || entry.listings.isEmpty() ? recorded : entry.held;
   }
 
+  /** The money of an effect that waits for a decision or a step. Null if it does not wait. */
+  public @Nullable Map<String, Sum> waiting(EffectId id) {
+    Entry entry = book.find(id);
+    return entry == null || entry.stage != Stage.WAITING
+        ? null
+        : between(entry.position(), entry.held, entry.wanted);
+  }
+
   /** What is pending or awaits a decision, of a repair's change to an effect. */
   public Map<String, Sum> toGo(EffectId id, long repair) {
     return sum(id, repair, true);

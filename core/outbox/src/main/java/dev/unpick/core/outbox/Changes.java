@@ -84,6 +84,18 @@ record Changes(
     return kinds.isLate(action.position(), effect, now - action.wallMicros());
   }
 
+  /** What an effect's receiver holds once the step that is under way, if any, has arrived. */
+  Run.@Nullable Effect heldNext(EffectId id, Run.@Nullable Effect recorded) {
+    Entry entry = book.find(id);
+    if (entry == null) {
+      return recorded;
+    }
+    if (entry.operation != null && reconciler.carrierOf(entry).isUnderWay()) {
+      return entry.operation.target;
+    }
+    return entry.implied ? recorded : entry.held;
+  }
+
   /** Changes nothing. */
   Tally.Outside forecast(
       Action action,
@@ -94,16 +106,13 @@ record Changes(
     Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
     EffectId id = idOf(action, subject);
     Entry entry = book.find(id);
-    Run.Effect held = entry == null || entry.implied ? before : entry.held;
-    Operation operation = entry == null ? null : entry.operation;
-    if (entry != null && operation != null) {
-      Entry carrier = reconciler.carrierOf(entry);
-      boolean inDoubt = Objects.requireNonNull(carrier.operation).mayHaveArrived();
-      if (inDoubt && carrier.operation.cause != null) {
+    if (entry != null && entry.operation != null) {
+      Operation carried = Objects.requireNonNull(reconciler.carrierOf(entry).operation);
+      if (carried.mayHaveArrived() && carried.cause != null) {
         return new Tally.Outside(0, 0, 0, 1);
       }
-      held = inDoubt || carrier.stage == Stage.IN_FLIGHT ? operation.target : held;
     }
+    Run.Effect held = heldNext(id, before);
     if (Objects.equals(held, after)) {
       return new Tally.Outside(1, 0, 0, 0);
     }

@@ -173,7 +173,7 @@ record LateNews(
       case NOT_LOST -> writeOffs.ask(origin, news.about(), reconciler, now);
       case TAKEN_BACK -> followTaker(entry, news, Status.COMPENSATED, now);
       case NEVER_ARRIVED -> followTaker(entry, news, Status.UNDONE, now);
-      case STANDS -> followTaker(entry, news, Status.RE_EXECUTED, now);
+      case STANDS -> followTaker(entry, news, Status.KEPT, now);
       case TAKEN_OVER -> followTaker(entry, news, Status.PENDING, now);
       case ASKED -> followTaker(entry, news, Status.AWAITING_DECISION, now);
       case WHO_HOLDS -> sayWhoHolds(origin, news);

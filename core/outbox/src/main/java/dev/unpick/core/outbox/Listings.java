@@ -143,10 +143,10 @@ final class Listings {
     } else if (isOvertaken(entry, listing)) {
       status = Status.UNDONE;
     } else {
-      // Like an action that a person keeps, an effect that is left standing counts as re-executed.
       boolean stands =
           entry.held != null || (entry.operation != null && entry.operation.mayHaveArrived());
-      status = stands ? Status.RE_EXECUTED : Status.UNDONE;
+      Status standing = entry.left && !entry.isRight() ? Status.KEPT : Status.RE_EXECUTED;
+      status = stands ? standing : Status.UNDONE;
     }
     return raise(listing, status);
   }

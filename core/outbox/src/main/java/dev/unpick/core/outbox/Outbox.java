@@ -324,6 +324,12 @@ public final class Outbox {
     return changes.forecast(action, before, after, rounds.inQuestionThrough.getAsLong(), now);
   }
 
+  /** Where a change to an effect would start from. Changes nothing. */
+  public Run.@Nullable Effect heldNext(
+      Position action, String name, Run.@Nullable Effect recorded) {
+    return changes.heldNext(id(action, name), recorded);
+  }
+
   /**
    * The input of a result that {@link Host#runResult} asked for, as the code that has become active
    * since takes it. Null if its answer is no longer the effect's.

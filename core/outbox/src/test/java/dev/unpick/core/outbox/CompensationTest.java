@@ -218,7 +218,7 @@ class CompensationTest {
     rig.repair(id, effect(FAX, "ann", "10"));
     rig.soon();
     rig.resolve(Resolution.LEAVE, "", id);
-    assertThat(rig.view(id).status()).isEqualTo(Status.RE_EXECUTED);
+    assertThat(rig.view(id).status()).isEqualTo(Status.KEPT);
     rig.repair(id, null);
     rig.soon();
 

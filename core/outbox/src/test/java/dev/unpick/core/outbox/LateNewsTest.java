@@ -80,7 +80,7 @@ class LateNewsTest {
 
     arrives(payment);
 
-    assertThat(rig.view(id).status()).isEqualTo(Status.RE_EXECUTED);
+    assertThat(rig.view(id).status()).isEqualTo(Status.KEPT);
     assertThat(rig.view(id).sent()).contains("99");
   }
 

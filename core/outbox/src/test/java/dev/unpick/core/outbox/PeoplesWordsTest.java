@@ -119,7 +119,7 @@ class PeoplesWordsTest {
         .satisfies(
             left -> {
               assertThat(left.sent()).contains("999");
-              assertThat(left.status()).isEqualTo(Status.RE_EXECUTED);
+              assertThat(left.status()).isEqualTo(Status.KEPT);
             });
     assertThat(rig.parked()).isEmpty();
   }
@@ -480,7 +480,7 @@ class PeoplesWordsTest {
     rig.resolve(Resolution.LEAVE, rig.view(clerks));
     rig.resolve(Resolution.LEAVE, rig.view(clerks));
     assertThat(rig.soon()).isEmpty();
-    assertThat(rig.view(bots).status()).isEqualTo(Status.RE_EXECUTED);
+    assertThat(rig.view(bots).status()).isEqualTo(Status.KEPT);
   }
 
   @Test
@@ -500,6 +500,6 @@ class PeoplesWordsTest {
     rig.resolve(Resolution.LEAVE, rig.view(clerks));
     rig.resolve(Resolution.LEAVE, rig.view(clerks));
     assertThat(rig.soon()).isEmpty();
-    assertThat(rig.view(bots).status()).isEqualTo(Status.RE_EXECUTED);
+    assertThat(rig.view(bots).status()).isEqualTo(Status.KEPT);
   }
 }

@@ -141,6 +141,23 @@ public final class DependentSearch {
   /** The actions of a listing, as far as a decision can change them. */
   public static Sources decisions(
       Function<Position, @Nullable Position> listing, Predicate<Revision> wanted) {
+    return each(listing, (search, position) -> search.addDecision(position, wanted));
+  }
+
+  /** The actions that took the answers to some effects of a listing's actions. */
+  public static Sources results(
+      Function<Position, @Nullable Position> listing, Function<Position, Set<String>> effects) {
+    return each(
+        listing,
+        (search, position) -> {
+          var action = new ActionId(search.parts.id(), position);
+          var source = new Source(action.toString(), false, false);
+          effects.apply(position).forEach(name -> search.addResult(action, name, source));
+        });
+  }
+
+  private static Sources each(
+      Function<Position, @Nullable Position> listing, BiConsumer<DependentSearch, Position> add) {
     return new Sources() {
       private Position after = Position.START;
 
@@ -149,11 +166,18 @@ public final class DependentSearch {
         Position next = listing.apply(after);
         if (next != null) {
           after = next;
-          search.addDecision(next, wanted);
+          add.accept(search, next);
         }
         return next != null;
       }
     };
+  }
+
+  private void addResult(ActionId action, String effect, Source source) {
+    Position result = outbox.resultOf(new EffectId(action, effect));
+    if (result != null) {
+      visitLater(result, source);
+    }
   }
 
   private void addDecision(Position position, Predicate<Revision> wanted) {
@@ -282,7 +306,8 @@ public final class DependentSearch {
         Stream.of(action.action().run()), action.revisions().stream().map(Revision::run));
   }
 
-  static Stream<Run.Effect> effectsOf(Revised action) {
+  /** Those of all its runs. */
+  public static Stream<Run.Effect> effectsOf(Revised action) {
     return runsOf(action).flatMap(run -> run.effects().stream());
   }
 
@@ -319,11 +344,7 @@ public final class DependentSearch {
         .distinct()
         .forEach(this::pass);
     var id = new ActionId(parts.id(), position);
-    effectsOf(action)
-        .map(Run.Effect::name)
-        .distinct()
-        .flatMap(name -> Stream.ofNullable(outbox.resultOf(new EffectId(id, name))))
-        .forEach(result -> visitLater(result, source));
+    effectsOf(action).map(Run.Effect::name).distinct().forEach(name -> addResult(id, name, source));
     if (!source.callsOnly()) {
       runsOf(action)
           .flatMap(run -> run.writes().stream())

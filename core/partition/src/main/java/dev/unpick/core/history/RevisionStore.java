@@ -124,7 +124,7 @@ public final class RevisionStore {
   }
 
   /** The closed ones that are retained. A repair has several if a redo has interrupted it. */
-  List<Long> epochsOf(long repair) {
+  public List<Long> epochsOf(long repair) {
     return Objects.requireNonNullElse(epochsByRepair.get(repair), List.of());
   }
 

@@ -11,7 +11,6 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.AffectedAction;
@@ -84,9 +83,12 @@ final class Affected {
     if (handler != null && status != Status.AWAITING_DECISION) {
       return Listings.bit(handler);
     }
-    return status == null || status == Status.PENDING
-        ? Cells.ALL
-        : Listings.bit(status) | Listings.bit(Status.AWAITING_DECISION);
+    if (status == null || status == Status.PENDING) {
+      return Cells.ALL;
+    }
+    // Earlier releases listed kept actions as re-executed.
+    long earlier = status == Status.KEPT ? Listings.bit(Status.RE_EXECUTED) : 0;
+    return Listings.bit(status) | Listings.bit(Status.AWAITING_DECISION) | earlier;
   }
 
   Query.Settlements settled(Query.CountSettled query) {
@@ -103,11 +105,10 @@ final class Affected {
               if (touch != null
                   && touch.revision().awaitsDecision()
                   && !touch.resolution().awaitsDecision()) {
-                Revision answered = touch.resolution();
-                boolean isUndone = answered.status() == Status.UNDONE;
+                Status status = touch.resolution().status();
+                boolean isKept = status != Status.UNDONE && touch.resolution().doubt() != null;
                 items.add(
-                    new Query.Settled(
-                        touch.action().handler(), isUndone, !isUndone && !answered.isExecuted()));
+                    new Query.Settled(touch.action().handler(), isKept ? Status.KEPT : status));
               }
             });
     return new Query.Settlements(items, next);

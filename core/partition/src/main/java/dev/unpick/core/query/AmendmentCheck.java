@@ -105,6 +105,10 @@ final class AmendmentCheck {
       // Only the action's code knows whether 450.0 is for a decimal or for a whole number.
       changes = changes(stored, input, amendment, true);
     }
+    // An empty one still brings an undone action back, and answers a doubt.
+    if (changes.equals("{}") && stored.current().isDone() && stored.standing().doubt() == null) {
+      throw new IllegalArgumentException("The amendment of " + id + " names nothing to change");
+    }
     return Ruling.Verdict.amend(id, changes)
         .having(replacements.snapshot(action, stored.standing(), Changes.apply(input, changes), 0));
   }

@@ -15,6 +15,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.view.RepairCost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class ChangedMoney {
   private final Evidence evidence;
   private final List<RepairCost.OfKind> kinds = new ArrayList<>();
   private final List<RepairCost.Item> items = new ArrayList<>();
+  private final List<Map<String, Sum>> waiting = new ArrayList<>();
 
   ChangedMoney(Evidence evidence) {
     this.evidence = evidence;
@@ -46,22 +48,32 @@ final class ChangedMoney {
               }
             });
     return new Query.Costs(
-        List.of(new Query.Cost(RepairCost.addUp(kinds), RepairCost.largestOf(items))), next);
+        List.of(
+            new Query.Cost(
+                RepairCost.addUp(kinds),
+                RepairCost.largestOf(items),
+                Sum.byName(waiting.stream()))),
+        next);
   }
 
-  private void add(Touch touch, Run.@Nullable Effect wrong, Run.@Nullable Effect right) {
-    Run.Effect effect = Objects.requireNonNull(wrong == null ? right : wrong);
+  private void add(Touch touch, Run.@Nullable Effect recorded, Run.@Nullable Effect right) {
+    Run.Effect effect = Objects.requireNonNull(recorded == null ? right : recorded);
+    Run.Effect wrong = evidence.holdings(touch).of(effect.name(), recorded);
     var id = new EffectId(new ActionId(evidence.parts.id(), touch.position()), effect.name());
     long repair = touch.revision().repair();
     boolean isPublished = !touch.isDraft() && evidence.outbox.views().find(repair, id) != null;
     if (Review.haveTwoAddressees(wrong, right)) {
       addChange(id, wrong, null, isPublished);
       addChange(id, null, right, isPublished);
-    } else {
+    } else if (!Objects.equals(wrong, right)) {
       addChange(id, wrong, right, isPublished);
     }
     if (isPublished) {
       Balances balances = evidence.outbox.balances();
+      Map<String, Sum> waits = balances.waiting(id);
+      if (waits != null && evidence.outbox.views().repairOf(id) == repair) {
+        waiting.add(waits);
+      }
       balances
           .toGo(id, repair)
           .forEach((currency, sum) -> addSums(effect, currency, Sum.ZERO, sum, Sum.ZERO));

@@ -1,6 +1,7 @@
 package dev.unpick.core.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.core.history.Holdings;
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.history.PastValues;
 import dev.unpick.core.history.Terms;
@@ -65,6 +66,18 @@ final class Evidence {
       }
     }
     return null;
+  }
+
+  Holdings holdings(Touch touch) {
+    long repair = touch.revision().repair();
+    RepairAttempt epoch = repairs.of(repair);
+    Holdings drafted = epoch == null ? null : epoch.holdingsAt(touch.position());
+    return drafted != null
+        ? drafted
+        : Holdings.ofClosedEpochs(
+            parts.staging().store(),
+            parts.history().revisions().epochsOf(repair),
+            touch.position());
   }
 
   /** The action at a position, as a repair's draft has it if that is asked for. */

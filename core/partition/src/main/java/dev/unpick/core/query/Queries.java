@@ -21,7 +21,7 @@ public final class Queries {
   private final Parts parts;
   private final Repairs repairs;
   private final Outbox outbox;
-  private final UndecidedMoney undecidedMoney = new UndecidedMoney();
+  private final DependentEffects dependentEffects = new DependentEffects();
   private final ChangeLog changes;
   private final Predicate<String> blocked;
 
@@ -44,7 +44,7 @@ public final class Queries {
       case Query.CountSettled count -> new Affected(evidence).settled(count);
       case Query.CountOutside count -> new Affected(evidence).outsideCounts(count.repair());
       case Query.SumCost sum -> new ChangedMoney(evidence).sum(sum);
-      case Query.SumUndecided sum -> undecidedMoney.answer(evidence, sum);
+      case Query.SumDependents sum -> dependentEffects.answer(evidence, sum);
       case Query.CountDecisions count ->
           decisions(evidence, count.selection(), open -> open.count(count.cursor()));
       case Query.ListOpen list ->

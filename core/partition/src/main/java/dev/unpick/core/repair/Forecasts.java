@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.history.Holdings;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.replay.Differences;
 import dev.unpick.core.replay.Finding;
@@ -19,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The unpublished drafts of actions that have outside effects, and what will become of those. */
@@ -27,6 +30,7 @@ final class Forecasts {
 
   private final StateTable<Position, List<Forecast>> stored;
   private final StateTable<Position, Map<String, Sum>> money;
+  private final StateTable<Position, Holdings> holdings;
   private final Outbox outbox;
   private final Rulings rulings;
   private final Tallies tallies;
@@ -35,10 +39,12 @@ final class Forecasts {
   /** What will become of one changed outside effect. */
   record Forecast(String kind, Tally.Outside fate) {}
 
-  Forecasts(Staging staging, int space, Outbox outbox, Tallies tallies, Rulings rulings) {
+  Forecasts(
+      Staging staging, int space, long epoch, Outbox outbox, Tallies tallies, Rulings rulings) {
     this.rulings = rulings;
     stored = table(staging, space);
     money = staging.table(space, Tables.Epoch.FORECAST_MONEY, Keys::of, ControlCodec.SUMS);
+    holdings = Holdings.ofOpenEpoch(staging, epoch);
     this.outbox = outbox;
     this.tallies = tallies;
     twins = new TwinForecasts(staging, space, tallies);
@@ -52,6 +58,10 @@ final class Forecasts {
     return stored.get(position) != null;
   }
 
+  @Nullable Holdings holdingsAt(Position position) {
+    return holdings.get(position);
+  }
+
   void redrafted(Finding.Drafted draft, long now) {
     boolean hasEffects = !draft.published().isEmpty() || !draft.drafted().isEmpty();
     if (!hasEffects && !draft.hadEffects()) {
@@ -61,6 +71,7 @@ final class Forecasts {
     List<Forecast> earlier = Objects.requireNonNullElse(stored.get(position), List.of());
     earlier.forEach(old -> tallies.count(old, -1));
     var amounts = new ArrayList<Map<String, Sum>>(1);
+    var unrecorded = new TreeMap<String, Optional<Run.Effect>>();
     var forecasts = new ArrayList<Forecast>(1);
     var candidates = new ArrayList<TwinForecasts.Candidate>(0);
     Differences.forEach(
@@ -73,13 +84,21 @@ final class Forecasts {
           forecasts.add(
               new Forecast(either.kind(), outbox.forecast(draft.action(), before, after, now)));
           tallies.count(forecasts.getLast(), 1);
-          amounts.add(outbox.balances().between(position, before, after));
+          Run.Effect held = outbox.heldNext(position, either.name(), before);
+          amounts.add(outbox.balances().between(position, held, after));
+          if (!Objects.equals(held, before)
+              && !amounts.getLast().equals(outbox.balances().between(position, before, after))) {
+            unrecorded.put(either.name(), Optional.ofNullable(held));
+          }
           var candidate = TwinForecasts.candidate(before, after, forecasts.getLast().fate());
           if (candidate != null) {
             candidates.add(candidate);
           }
         });
     twins.redrafted(position, candidates);
+    if (!unrecorded.isEmpty() || (!earlier.isEmpty() && holdings.get(position) != null)) {
+      holdings.put(position, unrecorded.isEmpty() ? null : new Holdings(unrecorded));
+    }
     recount(position, earlier.isEmpty() ? null : money.get(position), Sum.byName(amounts.stream()));
     stored.put(position, hasEffects && draft.listing() != 0 ? forecasts : null);
   }

@@ -5,6 +5,7 @@ import dev.unpick.core.control.Outage;
 import dev.unpick.core.control.Overtaking;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.exec.Patches;
+import dev.unpick.core.history.Holdings;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Links;
@@ -99,7 +100,7 @@ public final class RepairAttempt {
     neighbours = new Neighbours(open, overtaker, frontier);
     memoryBudget = new MemoryBudget(parts.settings(), parts.workers(), neighbours::memoryShares);
     missed = new MissedOrders(parts.history(), parts.questions(), staging, space, rulings, drafts);
-    forecasts = new Forecasts(staging, space, outbox, tallies, rulings);
+    forecasts = new Forecasts(staging, space, number, outbox, tallies, rulings);
     keys = new OpenKeys(staging, space, parts.clock(), parts.settings(), memoryBudget);
     queue = new RepairQueue(staging, number, keys, parts.settings(), memoryBudget);
     sweeps =
@@ -199,6 +200,10 @@ public final class RepairAttempt {
 
   Patches patches() {
     return rulings.patches();
+  }
+
+  public @Nullable Holdings holdingsAt(Position position) {
+    return forecasts.holdingsAt(position);
   }
 
   public Drafts drafts() {

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 
 /** The running counts behind a {@link Tally}. */
 final class Tallies {
-  private static final Tally.Actions NO_ACTIONS = new Tally.Actions(0, 0, 0);
   private static final Tally.Outside NO_EFFECTS = new Tally.Outside(0, 0, 0, 0);
 
   private final Register<Tally> stored;
@@ -49,13 +48,12 @@ final class Tallies {
   }
 
   void count(String handler, Visits.Counts more) {
-    Tally.Actions old = actions.getOrDefault(handler, NO_ACTIONS);
+    Tally.Actions old = actions.getOrDefault(handler, Tally.Actions.NONE);
+    // An earlier release counted a kept draft as re-executed.
+    long kept = Math.max(more.kept, -old.kept());
+    long reExecuted = more.reExecuted + more.kept - kept;
     actions.put(
-        handler,
-        new Tally.Actions(
-            old.undone() + more.undone,
-            old.reExecuted() + more.reExecuted,
-            old.awaitingDecision() + more.awaitingDecision));
+        handler, old.plus(new Tally.Actions(more.undone, reExecuted, more.awaitingDecision, kept)));
     wouldSucceed += more.wouldSucceed;
     relapses += more.relapses;
   }

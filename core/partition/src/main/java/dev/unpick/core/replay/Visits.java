@@ -39,6 +39,7 @@ public final class Visits {
     public long undone;
     public long reExecuted;
     public long awaitingDecision;
+    public long kept;
     public long wouldSucceed;
     public long relapses;
 
@@ -48,6 +49,7 @@ public final class Visits {
         undone += status == Status.UNDONE ? sign : 0;
         reExecuted += status == Status.RE_EXECUTED ? sign : 0;
         awaitingDecision += status == Status.AWAITING_DECISION ? sign : 0;
+        kept += status == Status.KEPT ? sign : 0;
         wouldSucceed += draft.wouldSucceed() ? sign : 0;
         relapses += draft.relapses() ? sign : 0;
       }

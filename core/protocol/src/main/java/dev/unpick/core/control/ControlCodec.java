@@ -148,10 +148,7 @@ public final class ControlCodec {
    * The count of refused requests is complemented if one of relapses follows, and that if sums do.
    */
   private static void writeTally(Encoder out, Tally tally) {
-    out.map(
-            tally.actions(),
-            Encoder::text,
-            (o, a) -> o.number(a.undone()).number(a.reExecuted()).number(a.awaitingDecision()))
+    out.map(tally.actions(), Encoder::text, ControlCodec::writeActions)
         .map(tally.outside(), Encoder::text, ControlCodec::writeOutside)
         .map(tally.messages(), Encoder::count, Encoder::number)
         .number(tally.executions())
@@ -163,7 +160,7 @@ public final class ControlCodec {
   }
 
   private static Tally readTally(Decoder in) {
-    var actions = in.map(Decoder::text, i -> new Tally.Actions(i.number(), i.number(), i.number()));
+    var actions = in.map(Decoder::text, ControlCodec::readActions);
     var outside = in.map(Decoder::text, ControlCodec::readOutside);
     var messages = in.map(Decoder::count, Decoder::number);
     long executions = in.number();
@@ -181,6 +178,23 @@ public final class ControlCodec {
         relapses < 0 ? ~relapses : relapses,
         relapses < 0 ? SUMS.reader().apply(in) : null,
         relapses < 0 ? SUMS.reader().apply(in) : null);
+  }
+
+  /** The first count is complemented if one of kept actions follows. */
+  private static void writeActions(Encoder out, Tally.Actions counts) {
+    boolean hasKept = counts.kept() != 0;
+    out.number(hasKept ? ~counts.undone() : counts.undone())
+        .number(counts.reExecuted())
+        .number(counts.awaitingDecision());
+    if (hasKept) {
+      out.number(counts.kept());
+    }
+  }
+
+  private static Tally.Actions readActions(Decoder in) {
+    long first = in.number();
+    return new Tally.Actions(
+        first < 0 ? ~first : first, in.number(), in.number(), first < 0 ? in.number() : 0);
   }
 
   public static void writeOutside(Encoder out, Tally.Outside fate) {

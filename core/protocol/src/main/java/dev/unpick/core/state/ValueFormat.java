@@ -10,7 +10,7 @@ import dev.unpick.model.store.Tables;
  * them, and the encodings of values, JSON included. Raise it when any of those changes.
  */
 public final class ValueFormat {
-  public static final long CURRENT = 5;
+  public static final long CURRENT = 6;
 
   public static final long FIRST = 1;
 

@@ -35,8 +35,11 @@ public final class Upgrade {
             }
           });
 
+  /** The sixth format only adds to it. */
+  private static final List<Conversion> FROM_FIFTH = List.of();
+
   private static final List<List<Conversion>> BY_FORMAT =
-      List.of(FROM_FIRST, FROM_SECOND, FROM_THIRD, FROM_FOURTH);
+      List.of(FROM_FIRST, FROM_SECOND, FROM_THIRD, FROM_FOURTH, FROM_FIFTH);
 
   private Upgrade() {}
 
