@@ -21,7 +21,7 @@
     <fileSet>
       <directory>..</directory><outputDirectory>.</outputDirectory>
       <includes><include>README.md</include><include>LICENSE</include><include>CHANGELOG.md</include><include>docs/**</include><include>deploy/**</include>
-        <include>journal/**</include><include>examples/*/src/**</include><include>clients/python/pyproject.toml</include><include>clients/python/unpick/*</include></includes>
+        <include>journal/**</include><include>examples/*/src/**</include><include>clients/python/pyproject.toml</include><include>clients/python/unpick/*</include><include>clients/node-postgres/*</include></includes>
       <excludes><exclude>**/__pycache__/**</exclude></excludes>
     </fileSet>
   </fileSets>

@@ -33,15 +33,25 @@ final class Blocks {
         and (pid is null or usename = any (?::text[]))
       """;
 
-  /** A revoked role can still lock rows and tables, and so keep an undo out. */
-  private static final String END_LOCKERS =
+  /** Only a superuser may end a superuser's session. */
+  private static final String END =
       """
       select pg_terminate_backend(pid) from pg_stat_activity a
-      where usename = any (?::text[]) and datname = current_database() and xact_start < now() - ? * interval '1 second'
-        and (usename <> session_user or application_name <> current_setting('application_name'))
-        and exists (select from pg_locks l join pg_trigger on tgrelid = relation
-          where l.pid = a.pid and tgname = '!unpick' and mode not in ('AccessShareLock', 'SIReadLock'))
+      where (current_setting('is_superuser')::boolean or usesysid not in (select oid from pg_roles where rolsuper)) and
       """;
+
+  /**
+   * A revoked role can still lock rows and tables, and so keep an undo out. Not every role may see
+   * when another's transaction began.
+   */
+  private static final String END_LOCKERS =
+      END
+          + """
+          usename = any (?::text[]) and datname = current_database() and (xact_start < now() - ? * interval '1 second') is not false
+            and (usename <> session_user or application_name <> current_setting('application_name'))
+            and exists (select from pg_locks l join pg_trigger on tgrelid = relation
+              where l.pid = a.pid and tgname = '!unpick' and mode not in ('AccessShareLock', 'SIReadLock'))
+          """;
 
   private record Writer(int pid, @Nullable String role) {}
 
@@ -85,9 +95,9 @@ final class Blocks {
     if (!warned && System.nanoTime() - sinceNanos > GRACE.toNanos()) {
       warned = true;
       for (Writer writer : writers.values()) {
-        if (writer.role != null && names.contains(writer.role)) {
-          sql.texts("select pg_terminate_backend(?)", writer.pid);
-        } else {
+        if (writer.role == null
+            || !names.contains(writer.role)
+            || sql.texts(END + "pid = ?", writer.pid).isEmpty()) {
           warnings.accept(
               "The revocation waits for "
                   + (writer.role == null
@@ -116,7 +126,7 @@ final class Blocks {
     }
   }
 
-  /** Only a superuser can be a replica, as an undo is, so that exempts no agent. */
+  /** It takes a special right to be a replica, as an undo is, so that exempts no agent. */
   private void define(List<String> starts) throws SQLException {
     String check =
         """

@@ -56,7 +56,9 @@ public record Installation(
   private static final String RESTORE_TABLES =
       """
       do $$ declare one text; begin
-        for one in select step from %s and rel = any ('{%s}'::oid[]) loop execute one; end loop;
+        for one in select step from %s and rel = any ('{%s}'::oid[]) loop
+          begin execute one; exception when insufficient_privilege then end;
+        end loop;
       end $$;
       """;
 
@@ -153,12 +155,17 @@ public record Installation(
   /** Brings what an earlier release installed up to date. */
   public void upgrade(Sql sql) throws SQLException, InterruptedException {
     if (format < Journal.FORMAT) {
-      install(sql, service, pools, excluded);
+      install(sql, service, pools, excluded, "");
     }
   }
 
-  /** The SQL that installs the journal or brings it up to date, with these pools and exclusions. */
-  public static String script(Sql sql, String service, List<String> pools, List<String> excluded)
+  /**
+   * The SQL that installs the journal or brings it up to date, with these pools and exclusions.
+   *
+   * @param rules SQL that replaces the rules, or nothing to keep them
+   */
+  public static String script(
+      Sql sql, String service, List<String> pools, List<String> excluded, String rules)
       throws SQLException {
     String schema = "";
     if (find(sql) == null) {
@@ -177,19 +184,29 @@ public record Installation(
               IntStream.range(require(sql, service).format, Journal.FORMAT)
                   .mapToObj(from -> "upgrade-" + from + ".sql"));
     }
-    return "set local search_path = pg_catalog, pg_temp;\n\n"
+    return "set local search_path = pg_catalog, pg_temp;\n"
+        + EventTriggers.before(sql)
         + schema
         + format(
             sql, "\nupdate unpick.installation set pools = %L, excluded = %L;\n\n", pools, excluded)
-        + resource("configure.sql");
+        + resource("configure.sql").replace("${RULES}", rules)
+        + withParts(resource("follow.sql"))
+        + EventTriggers.after(sql);
   }
 
   private static String withFunctions(Stream<String> tables) {
     return Stream.concat(
             tables, Stream.of("capture.sql", "layouts.sql", "watch.sql", "adapter.sql"))
         .map(Installation::resource)
-        .collect(joining("\n"))
+        .map(Installation::withParts)
+        .collect(joining("\n"));
+  }
+
+  /** Fills in the pieces that several scripts share. */
+  public static String withParts(String script) {
+    return script
         .replace("${PINNED}", PINNED)
+        .replace("${TRUNCATERS}", resource("truncaters.sql").strip())
         .replace("${TABLES}", resource("tables.sql").strip());
   }
 
@@ -200,14 +217,18 @@ public record Installation(
 
   public static void install(Sql sql, String service, List<String> pools, List<String> excluded)
       throws SQLException, InterruptedException {
-    yielding(sql, script(sql, service, pools, excluded));
+    install(sql, service, pools, excluded, "");
+  }
+
+  public static void install(
+      Sql sql, String service, List<String> pools, List<String> excluded, String rules)
+      throws SQLException, InterruptedException {
+    yielding(sql, script(sql, service, pools, excluded, rules));
   }
 
   /** All or nothing, but for the tables that are more than one transaction can lock. */
   public static void remove(Sql sql) throws SQLException, InterruptedException {
-    String unwatch =
-        "set local client_min_messages = warning;"
-            + " drop event trigger if exists unpick_ddl, unpick_rewrite, unpick_drop;";
+    String unwatch = "set local client_min_messages = warning;" + EventTriggers.IDLE;
     boolean hasRechecks = requireNonNull(find(sql)).format >= 3;
     String restoring = RESTORING.replace("${REVERSAL}", hasRechecks ? REVERSAL : "null::text");
     List<String> tables = sql.texts("select distinct rel from " + restoring);

@@ -17,7 +17,7 @@ public final class Sessions {
         set statement_timeout = 0; set lock_timeout = 0; set idle_in_transaction_session_timeout = '2min';
         set tcp_keepalives_idle = 10; set tcp_keepalives_interval = 5; set tcp_keepalives_count = 3;
         select set_config(name, boot_val, false) from pg_settings
-        where name in ('transaction_timeout', 'temp_file_limit') and current_setting('is_superuser')::boolean;
+        where name in ('transaction_timeout', 'temp_file_limit') and (context = 'user' or current_setting('is_superuser')::boolean);
         select set_config('synchronous_commit', 'on', false)
         where current_setting('synchronous_commit') in ('off', 'local')
         """);

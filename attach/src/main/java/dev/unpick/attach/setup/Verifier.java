@@ -81,8 +81,10 @@ public final class Verifier {
             where relkind = 'r' and unpick.is_watched(oid)
               and (select count(*) from pg_trigger where tgrelid = c.oid and tgname ~ '^!unpick' and tgenabled = 'A') < 2
             union all select 'The event triggers are off, so changes to tables are not followed. Install again'
-            where (select count(*) from pg_event_trigger where evtname ~ '^unpick_' and evtenabled = 'A') < 3
-            """)
+            where not %s
+            union all select unpick.out_of_reach() || ' belongs to another role, so its changes are not recorded. Run `unpick attach check`'
+            """
+                .formatted(EventTriggers.ARE_ON))
         .forEach(this::fault);
     passes = 1 + sql.number("select pg_table_size('unpick.journal')") / BYTES_PER_PASS;
     for (pass = 0; pass < passes; pass++) {

@@ -19,7 +19,7 @@ final class Locking {
   private static final String PATIENT =
       """
       select set_config('lock_timeout', least(setting::bigint * 4 / 5 + 1, 5000)::text, true) from pg_settings where name = 'deadlock_timeout';
-      set local deadlock_timeout = '1ms'
+      select set_config('deadlock_timeout', '1ms', true) where has_parameter_privilege('deadlock_timeout', 'set')
       """;
 
   private final Sql sql;

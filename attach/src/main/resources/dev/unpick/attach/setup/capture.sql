@@ -12,6 +12,10 @@ end $$;
 
 create or replace function unpick.refuse_name() returns void language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
+  if coalesce(current_setting('unpick.principal', true), '') = '' and (select requires_name from unpick.installation) then
+    raise insufficient_privilege using message = format('%I is a pool, and must name its caller', session_user),
+      hint = 'Use SET LOCAL unpick.principal, after BEGIN. Outside a transaction block it has no effect.';
+  end if;
   raise invalid_transaction_state using
     message = format('This transaction has written under another name than %L', coalesce(current_setting('unpick.principal', true), '')),
     hint = 'Unpick undoes a transaction whole. Set unpick.principal before its first write, and commit before the next name.';
@@ -41,7 +45,7 @@ end $$;
 -- The text of an update that is long, prepared, or inside a function. The last kind starts with
 -- "do;". It is "?" if it cannot be told, and "=" if it is the transaction's last long one again.
 create or replace function unpick.statement() returns text
-language plpgsql set search_path = pg_catalog, pg_temp set lc_messages = 'C' as $$
+language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   said text;
   caller text;

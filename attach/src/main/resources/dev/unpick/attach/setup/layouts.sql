@@ -134,7 +134,7 @@ begin
         select jsonb_agg(attnum - 1) from pg_attribute where attrelid = target and attnum > 0 and attnotnull) then
       described := jsonb_set(described, '{key}', earlier.body -> 'key');
     end if;
-    exit when locked = 1 or described = earlier.body;
+    exit when locked = 1 or described = earlier.body or not (select pg_has_role(relowner, 'usage') from pg_class where oid = target);
     -- A change to one of its types must not pass a migration of the table that is yet to commit.
     execute format('lock table only %s in access share mode', target);
   end loop;

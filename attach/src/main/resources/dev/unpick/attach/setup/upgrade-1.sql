@@ -1,8 +1,6 @@
 -- Brings the tables of format 1 to format 2, and locks none of the application's. A writer may be
 -- inside the old trigger meanwhile, so its sequence and the places of its columns stay.
 lock table unpick.inbox;
-drop event trigger if exists unpick_ddl;
-drop event trigger if exists unpick_rewrite;
 drop sequence unpick.ids;
 
 alter table unpick.inbox replica identity full;

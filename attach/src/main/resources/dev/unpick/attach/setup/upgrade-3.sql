@@ -1,7 +1,7 @@
 -- Brings the tables of format 3 to format 4.
-drop event trigger if exists unpick_ddl, unpick_rewrite, unpick_drop;
 alter table unpick.inbox add by_trigger boolean;
 alter table if exists unpick.unread add by_trigger boolean;
 alter table unpick.layouts add filled jsonb;
+alter table unpick.installation add requires_name boolean not null default false;
 drop function if exists unpick.watch(regclass, boolean);
 update unpick.installation set format = 4;

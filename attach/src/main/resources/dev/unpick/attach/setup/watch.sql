@@ -5,6 +5,11 @@ select exists (
   where t.oid = rel and t.unwatchable is null and not t.names && i.excluded)
 $$;
 
+-- The tables that would be recorded if the installation's role had their owners' rights.
+create or replace function unpick.out_of_reach() returns setof text language sql stable set search_path = pg_catalog, pg_temp as $$
+  select t.names[1] from (${TABLES}) t, unpick.installation i where t.unwatchable ^@ 'it belongs to the role' and not t.names && i.excluded order by 1
+$$;
+
 -- PostgreSQL checks deferrable unique and exclusion constraints by triggers that are off for a
 -- replica. This gives the statement that turns on those in state O, or turns back those in state A.
 create or replace function unpick.rechecks(rel regclass, state "char") returns text language sql stable set search_path = pg_catalog, pg_temp as $$
@@ -16,6 +21,9 @@ $$;
 create or replace function unpick.keep_trigger(target regclass, called text, fires text, runs regproc, argument text default null)
 returns void language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
+  if not (select pg_has_role(relowner, 'usage') and has_schema_privilege(relnamespace, 'usage') from pg_class where oid = target) then
+    return;
+  end if;
   if not exists (select from pg_trigger where (tgrelid, tgname, tgfoid, tgnargs) = (target, called, runs, num_nonnulls(argument))) then
     execute format('create or replace trigger %I %s execute function %s(%s)', called, format(fires, target), runs, argument);
   end if;
@@ -53,13 +61,15 @@ begin
         case when deferring then 'deferrable_key' end);
       if deferring then
         perform unpick.keep_trigger(target, '~unpick', 'after insert or update on %s for each row', 'unpick.take_turn');
-      elsif exists (select from pg_trigger where (tgrelid, tgname) = (target, '~unpick')) then
+      elsif watched and exists (select from pg_trigger where (tgrelid, tgname) = (target, '~unpick')) then
         execute format('drop trigger "~unpick" on %s', target);
       end if;
     else
       -- With a trigger for each row, postgres_fdw goes by addresses, which remote partitions share.
       perform unpick.keep_trigger(rel, case when rel = target then '!unpick' else '!unpick below' end,
-          'before insert or update or delete on %s', on_write)
+          'before insert or update or delete on %s', on_write),
+          case when not exists (select from pg_foreign_table where ftrelid = rel)
+            then unpick.keep_trigger(rel, '!unpick truncate below', 'before truncate on %s', on_truncate) end
         from (with recursive family (rel) as (
           select target::oid union select inhparent from pg_inherits join family on inhrelid = rel) table family) family;
     end if;
@@ -70,51 +80,13 @@ begin
   -- An undo writes as a replica. An upgrade must lock no table, and leaves this to the first undo.
   if watched and not rewriting and unpick.rechecks(target, 'O') is not null and exists (
       select from pg_locks where (pid, relation) = (pg_backend_pid(), target) and mode in ('ShareRowExclusiveLock', 'AccessExclusiveLock')) then
-    execute unpick.rechecks(target, 'O');
+    begin
+      execute unpick.rechecks(target, 'O');
+    exception when insufficient_privilege then -- Its undos are refused until a superuser has done it.
+    end;
   end if;
   if watched or recorded then
     -- The rows of one that is no longer watched will change unseen, so what is known of them ends here.
     perform unpick.note_layout(target, case when watched then cause else 'conversion' end);
-  end if;
-end $$;
-
-create or replace function unpick.follow_ddl() returns event_trigger
-language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
-declare
-  callers text;
-begin
-  get diagnostics callers = pg_context;
-  if tg_event = 'table_rewrite' then
-    perform unpick.watch(pg_event_trigger_table_rewrite_oid(),
-      case when pg_event_trigger_table_rewrite_reason() & 4 = 0 or unpick.only_casts(callers) then 'rewrite' else 'conversion' end);
-  elsif tg_event = 'sql_drop' then
-    update unpick.layouts set dropped = true where rel = any (array(
-      select objid from pg_event_trigger_dropped_objects() where object_type = 'table' and not is_temporary));
-  elsif tg_tag like 'DROP %' or tg_tag = 'ALTER TYPE' then
-    -- A cascade names no tables, but it has locked those that it changed.
-    perform unpick.watch(relation, 'migration') from (
-      select distinct relation from pg_locks
-      where pid = pg_backend_pid() and locktype = 'relation' and mode = 'AccessExclusiveLock'
-      -- A foreign table has triggers on its parents too.
-      union select ftrelid from pg_foreign_table where tg_tag = 'DROP TRIGGER'
-      -- A change to an enum or a composite type locks none.
-      union select rel from unpick.layouts where tg_tag = 'ALTER TYPE'
-        and (jsonb_path_exists(body, '$.columns.labels') or jsonb_path_exists(body, '$.columns.attributes'))) tables;
-  else
-    perform unpick.watch(rel, 'migration') from (
-      with recursive changed (rel) as (
-        select coalesce(t.tgrelid, r.ev_class, c.oid, objid) from pg_event_trigger_ddl_commands()
-          left join pg_trigger t on classid = t.tableoid and objid = t.oid
-          left join pg_rewrite r on classid = r.tableoid and objid = r.oid
-          left join pg_class c on tg_tag = 'ALTER SCHEMA' and objid = c.relnamespace
-        union select inhrelid from pg_inherits join changed on inhparent = rel),
-      related (rel) as (
-        select tgconstrrelid from pg_trigger join changed on tgrelid = rel where tg_tag like any ('{ALTER %,CREATE TABLE,CREATE SCHEMA}')
-          -- Turning on one of our triggers changes no other table.
-          and strpos(callers, 'unpick.keep_trigger(regclass,') = 0
-        union select inhrelid from pg_inherits join related on inhparent = rel)
-      select rel from changed
-      union select rel from unpick.layouts where tg_tag like any ('{ALTER%TABLE,%VIEW}') and jsonb_path_exists(body, '$.columns.attributes')
-      union table related) tables;
   end if;
 end $$;

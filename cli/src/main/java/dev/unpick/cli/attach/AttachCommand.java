@@ -84,7 +84,11 @@ public final class AttachCommand {
           database.run(
                   sql ->
                       Installation.script(
-                          sql, service, coverage.pools(sql), coverage.excluded(sql)))
+                          sql,
+                          service,
+                          coverage.pools(sql),
+                          coverage.excluded(sql),
+                          coverage.naming()))
               + (takeOver ? "update unpick.installation set owner = null;\n" : "");
       terminal.say("begin;\n" + script + "commit;");
       return Map.of("sql", script);

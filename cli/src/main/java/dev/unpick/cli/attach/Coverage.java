@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that say what is recorded, and what follows from them. */
@@ -26,7 +27,9 @@ final class Coverage {
   @Option(
       names = "--exclude",
       paramLabel = "[SCHEMA.]TABLE",
-      description = "A table not to record, such as a cache or a queue. Leave out `public.`")
+      description =
+          "A table not to record, such as a cache or a queue, or SCHEMA.* for all of a schema's."
+              + " Leave out `public.`")
   private List<String> excluded = new ArrayList<>();
 
   @Option(
@@ -40,6 +43,19 @@ final class Coverage {
       paramLabel = "[SCHEMA.]TABLE",
       description = "A table that is excluded no longer.")
   private List<String> included = new ArrayList<>();
+
+  @Option(
+      names = "--require-name",
+      negatable = true,
+      description = "Refuse a pool's writes unless it has named its principal.")
+  private @Nullable Boolean requiresName;
+
+  /** SQL that changes whether pools must name their principals, if that is asked for. */
+  String naming() {
+    return requiresName == null
+        ? ""
+        : "update unpick.installation set requires_name = " + requiresName + ";\n";
+  }
 
   List<String> pools(Sql sql) throws SQLException {
     return merged(sql, Installation::pools, pools, formerPools);
@@ -87,7 +103,7 @@ final class Coverage {
       throws SQLException, InterruptedException {
     String name = Attached.service(service).name();
     survey(sql, terminal);
-    Installation.install(sql, name, pools(sql), excluded(sql));
+    Installation.install(sql, name, pools(sql), excluded(sql), naming());
     terminal.say("\nInstalled. Each transaction is recorded from now on.");
     return Installation.require(sql, name);
   }

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // Picocli sets what is required.
 final class DatabaseOption {
   static final String URL =
-      "Like jdbc:postgresql://host/database?user=name, as a superuser. Put the password in"
+      "Like jdbc:postgresql://host/database?user=name, as the tables' owner. Put the password in"
           + " $PGPASSWORD or ~/.pgpass.";
 
   @Option(names = "--db", required = true, paramLabel = "URL", description = URL)

@@ -2,8 +2,9 @@ package dev.unpick.cli.attach;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.unpick.testsupport.KnownBug;
+import dev.unpick.attach.setup.Survey;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -12,6 +13,7 @@ class ForeignTablesTest extends OnPostgres {
   private static final String EVENTS =
       """
       create table events (id int) partition by range (id);
+      alter default privileges revoke truncate on tables from public;
       create table sink (id int) partition by list (id);
       create unlogged table first_sink partition of sink for values in (1);
       create unlogged table other_sink partition of sink default;
@@ -61,18 +63,45 @@ class ForeignTablesTest extends OnPostgres {
   }
 
   @Test
-  void alsoItsTruncation() throws Exception {
+  void alsoItsTruncation_whereThatCanBeGranted() throws Exception {
     attach(EVENTS);
     shop.revoke("bot");
+    assertThatThrownBy(() -> shop.as("bot", "truncate events")).hasMessageContaining("is revoked");
 
-    KnownBug.Demand truncating =
-        () ->
-            assertThatThrownBy(() -> shop.as("bot", "truncate rest"))
-                .hasMessageContaining("is revoked");
-    if (shop.admin.number("show server_version_num") < 160_000) {
-      KnownBug.stillBreaks(truncating);
+    if (isRelease15()) {
+      for (String grant :
+          List.of(
+              "grant truncate on rest to bot",
+              "grant all on all tables in schema public to clerk",
+              "alter default privileges grant all on tables to clerk; create foreign table more (id"
+                  + " int) server far")) {
+        assertThatThrownBy(() -> shop.admin.script(grant)).hasMessageContaining("may truncate");
+      }
+      shop.admin.script(
+          "grant select, insert, update, delete on all tables in schema public to clerk");
     } else {
-      truncating.check();
+      shop.admin.script("grant truncate on rest to bot");
     }
+    assertThatThrownBy(() -> shop.as("bot", "truncate rest"))
+        .hasMessageContaining(isRelease15() ? "permission denied" : "is revoked");
+  }
+
+  @Test
+  void anEarlierGrantOfItIsAnObstacle_butStopsNoOtherGrant() throws Exception {
+    attach(EVENTS + "; grant truncate on rest to bot");
+    assumeTrue(isRelease15());
+    assertThat(obstacles()).singleElement().asString().contains("bot may truncate");
+    shop.admin.script("grant all on sink to clerk");
+
+    shop.admin.script("revoke truncate on rest from bot");
+    assertThat(obstacles()).isEmpty();
+  }
+
+  private List<String> obstacles() throws Exception {
+    return Survey.of(shop.own(), List.of(), List.of()).obstacles();
+  }
+
+  private boolean isRelease15() throws Exception {
+    return shop.admin.number("show server_version_num") < 160_000;
   }
 }

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import picocli.CommandLine;
 
 /** A database that goes on while Unpick is restored, or while it or a table is not followed. */
 class LifecycleTest extends OnPostgres {
@@ -155,10 +154,6 @@ class LifecycleTest extends OnPostgres {
     install("shop", "--db", url, "--include", "items", "--no-pool", "pool", "--pool", "clerk");
     assertThat(shop.admin.texts("select pools || excluded from unpick.installation"))
         .containsExactly("{clerk}");
-  }
-
-  private static void install(String... arguments) {
-    assertThat(new CommandLine(new AttachCommand.Install()).execute(arguments)).isZero();
   }
 
   private List<Group.Point> backUp() throws SQLException {

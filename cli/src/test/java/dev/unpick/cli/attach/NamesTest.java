@@ -59,6 +59,23 @@ class NamesTest extends OnPostgres {
     assertThat(shop.refusals()).isEmpty();
   }
 
+  @Test
+  void aPoolCanBeMadeToNameItsCaller() throws Exception {
+    String url = server.newDatabase();
+    shop = new Shop(url, ITEMS);
+    install("shop", "--db", url, "--require-name");
+    install("shop", "--db", url);
+
+    assertThatThrownBy(() -> shop.as("pool", AS_BOT, BAD_PRICE)).hasMessageContaining("must name");
+    shop.as("pool", "begin", AS_BOT, BAD_PRICE, "commit");
+    shop.as("clerk", SALE);
+    shop.revoke("bot");
+    assertThat(shop.rows("items")).containsExactly("(1,2.50,100,tea)", "(2,3.20,49,bun)");
+
+    install("shop", "--db", url, "--no-require-name");
+    shop.as("pool", SALE);
+  }
+
   /** A reset forgets the first name, so this is what an earlier release's journal has too. */
   @ParameterizedTest
   @ValueSource(strings = {AS_CLERK, "select"})

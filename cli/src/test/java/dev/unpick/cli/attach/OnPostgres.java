@@ -1,5 +1,7 @@
 package dev.unpick.cli.attach;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.unpick.cli.mirror.TestPostgres;
 import dev.unpick.postgres.Sql;
 import java.sql.DriverManager;
@@ -7,6 +9,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import picocli.CommandLine;
 
 /** One server for a test class, and a database for each test. */
 @SuppressWarnings("NullAway.Init") // Each test attaches its shop first.
@@ -40,6 +43,10 @@ abstract class OnPostgres {
 
   void attach(String schema) throws Exception {
     shop = new Shop(server.newDatabase(), schema);
+  }
+
+  static void install(String... arguments) {
+    assertThat(new CommandLine(new AttachCommand.Install()).execute(arguments)).isZero();
   }
 
   @AfterEach

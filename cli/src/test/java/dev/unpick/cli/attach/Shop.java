@@ -63,6 +63,7 @@ final class Shop implements AutoCloseable {
   final Map<String, Receipt> receipts = new HashMap<>();
   final Sql admin;
   private final String url;
+  private final String installer;
   private final List<Connection> connections = new ArrayList<>();
   private final Map<String, Sql> sessions = new HashMap<>();
   private Blocker blocker;
@@ -76,7 +77,13 @@ final class Shop implements AutoCloseable {
   UnaryOperator<Sync> requests = sync -> sync;
 
   Shop(String url, String schema) throws Exception {
+    this(url, schema, "test");
+  }
+
+  /** The installation and the adapter have a role of their own. */
+  Shop(String url, String schema, String installer) throws Exception {
     this.url = url;
+    this.installer = installer;
     admin = connect("test");
     admin.script("alter default privileges grant all on tables to public;" + schema);
     Installation.install(own(), "shop", List.of("pool"), List.of());
@@ -93,7 +100,7 @@ final class Shop implements AutoCloseable {
   }
 
   Sql own() throws SQLException {
-    return Sessions.prepare(connect("test").connection());
+    return Sessions.prepare(connect(installer).connection());
   }
 
   private Sql ownInTransaction() throws SQLException {

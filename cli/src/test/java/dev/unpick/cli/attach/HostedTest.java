@@ -1,0 +1,114 @@
+package dev.unpick.cli.attach;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.attach.setup.Installation;
+import dev.unpick.attach.setup.Sessions;
+import dev.unpick.attach.setup.Survey;
+import dev.unpick.postgres.Sql;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The installation and the adapter have no more rights than a host gives its customers. */
+class HostedTest extends OnPostgres {
+  private static int roles;
+
+  private final String dba = "dba" + ++roles;
+  private String url;
+
+  /** The superuser runs only what the check asks for. */
+  private void attachAsOwner(String schema) throws Exception {
+    url = server.newDatabase();
+    try (Connection host = DriverManager.getConnection(url)) {
+      var superuser = new Sql(host);
+      superuser.script(
+          """
+          create user %1$s; create role %1$s_other; grant all on schema public to %1$s, %1$s_other;
+          set role %1$s; alter default privileges grant all on tables to public; %2$s; reset role
+          """
+              .formatted(dba, schema));
+      try (Connection own = DriverManager.getConnection(urlOfOwner())) {
+        Sql sql = Sessions.prepare(own);
+        List<String> lacking = Survey.of(sql, List.of(), List.of()).obstacles();
+        assertThat(lacking).hasSize(3);
+        for (String obstacle : lacking) {
+          superuser.script(obstacle.replaceFirst("^.*(Run|once):", ""));
+        }
+        assertThat(Survey.of(sql, List.of(), List.of()).obstacles()).isEmpty();
+      }
+    }
+    shop = new Shop(url, "select", dba);
+  }
+
+  private String urlOfOwner() {
+    return url.replace("user=test", "user=" + dba);
+  }
+
+  @Test
+  void anOwnerRecordsBlocksUndoesMigratesAndRemoves() throws Exception {
+    attachAsOwner(ITEMS);
+    shop.as("bot", "do $$ begin " + BAD_PRICE + "; end $$");
+    shop.as(
+        dba, "alter table items alter stock type bigint", "create table more (id int primary key)");
+    install("shop", "--db", urlOfOwner());
+    shop.as("bot", "insert into more values (1)", "begin", "select from items for update");
+
+    shop.revoke("bot");
+    for (int round = 0; round < 200 && !shop.rows("items").contains("(1,2.50,100,tea)"); round++) {
+      shop.settle();
+    }
+
+    assertThat(shop.rows("items")).contains("(1,2.50,100,tea)");
+    assertThat(shop.rows("more")).isEmpty();
+    assertThat(shop.faults()).isEmpty();
+    assertThatThrownBy(() -> shop.connect("bot").script(BAD_PRICE))
+        .hasMessageContaining("is revoked");
+    Installation.remove(shop.own());
+    assertThat(
+            shop.admin.texts(
+                "select tgname from pg_trigger union select evtname from pg_event_trigger"))
+        .isEmpty();
+  }
+
+  @Test
+  void anUndoUnderADeferrableConstraintWaitsForASuperusersStatement() throws Exception {
+    attachAsOwner(ITEMS);
+    shop.as(dba, "alter table items add unique (note) deferrable");
+    assertThat(Survey.of(shop.own(), List.of(), List.of()).unrepairable())
+        .anyMatch(line -> line.contains("items has a deferrable"));
+    shop.as("bot", BAD_PRICE);
+    shop.revoke("bot");
+
+    shop.admin.script(shop.refusals().getFirst().replaceFirst("^.*run:", ""));
+    shop.sendRefused();
+
+    assertThat(shop.rows("items")).contains("(1,2.50,100,tea)");
+    Installation.remove(shop.own());
+  }
+
+  @Test
+  void anotherOwnersTableIsNamedUntilItIsExcludedOrRecorded() throws Exception {
+    attachAsOwner(ITEMS);
+    shop.admin.script(
+        """
+        create schema auth authorization %1$s_other; set role %1$s_other;
+        create table auth.users (id int); create table theirs (id int primary key); grant all on theirs to bot; reset role;
+        alter table items owner to %1$s_other; alter table items add more int
+        """
+            .formatted(dba));
+    assertThat(shop.faults()).hasSize(3).allMatch(it -> it.contains("belongs to another role"));
+    assertThat(Survey.of(shop.own(), List.of(), List.of()).obstacles()).hasSize(3);
+    assertThat(Survey.of(shop.own(), List.of(), List.of("auth.*")).obstacles()).hasSize(2);
+
+    shop.admin.script("grant %1$s_other to %1$s".formatted(dba));
+    install("shop", "--db", urlOfOwner(), "--exclude", "auth.*");
+    shop.as("bot", "insert into theirs values (1)");
+    shop.revoke("bot");
+
+    assertThat(shop.rows("theirs")).isEmpty();
+    assertThat(shop.faults()).isEmpty();
+  }
+}
