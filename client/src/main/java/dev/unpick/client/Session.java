@@ -1,5 +1,6 @@
 package dev.unpick.client;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.Op;
 import dev.unpick.model.ActionId;
@@ -39,6 +40,9 @@ public final class Session {
   /** Those that may have been saved, until they are repeated. */
   private final List<OpenSave> doubted = new ArrayList<>();
 
+  /** The marks of each write that waits for bundles. A bundle's refusal is that of them all. */
+  private final List<Queue<Runnable>> bundling = new CopyOnWriteArrayList<>();
+
   Session(UnpickClient client, String token) {
     this.client = client;
     this.token = token;
@@ -74,7 +78,7 @@ public final class Session {
                             write.citing(
                                 Stream.concat(receipts.join().stream(), write.receipts().stream())
                                     .toList()),
-                            ifTold)
+                            List.of(ifTold))
                         : sendUnsavable(write, failure))
             .whenComplete(
                 (saved, failure) -> {
@@ -106,9 +110,12 @@ public final class Session {
   }
 
   private CompletableFuture<List<String>> receiptsFor(Request.Write write, Queue<Runnable> ifTold) {
+    bundling.add(ifTold);
     try {
-      return Cited.receipts(cited(write), some -> bundle(some, write, ifTold));
+      return Cited.receipts(cited(write), some -> bundle(some, write))
+          .whenComplete((_, _) -> bundling.remove(ifTold));
     } catch (RefusedException e) {
+      bundling.remove(ifTold);
       ifTold.add(citations::refusedAsExpired);
       return CompletableFuture.failedFuture(e);
     }
@@ -124,7 +131,7 @@ public final class Session {
         : CompletableFuture.failedFuture(obstacle);
   }
 
-  private CompletableFuture<Saved> send(Request.Write write, Queue<Runnable> ifTold) {
+  private CompletableFuture<Saved> send(Request.Write write, List<Queue<Runnable>> ifTold) {
     return client
         .write(token, write)
         .whenComplete(
@@ -138,14 +145,14 @@ public final class Session {
 
   /** In the write's own partition, so that it needs no other. */
   private CompletableFuture<String> bundle(
-      List<String> receipts, Request.Write write, Queue<Runnable> ifTold) {
+      List<String> receipts, Request.Write write) {
     String key;
     try {
       key = Objects.requireNonNullElse(client.keyOf(write), ANY_KEY);
     } catch (IOException | IllegalArgumentException _) {
       key = ANY_KEY; // The write's own refusal says what is wrong with it.
     }
-    return send(new Request.Write(write.service(), new Request.Cite(key), "", receipts), ifTold)
+    return send(new Request.Write(write.service(), new Request.Cite(key), "", receipts), bundling)
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
@@ -167,9 +174,10 @@ public final class Session {
   }
 
   private synchronized void refused(
-      Request.Write write, RefusedException stale, Queue<Runnable> ifTold) {
+      Request.Write write, RefusedException stale, List<Queue<Runnable>> ifTold) {
     citations.takeApart(write.receipts(), stale.refusal().stale());
-    ifTold.add(() -> citations.refused(write.receipts(), stale.refusal().stale()));
+    Runnable mark = () -> citations.refused(write.receipts(), stale.refusal().stale());
+    ifTold.forEach(marks -> marks.add(mark));
   }
 
   private synchronized void told(Request.Write request, Queue<Runnable> marks) {

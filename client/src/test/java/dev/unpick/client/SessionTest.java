@@ -10,7 +10,6 @@ import dev.unpick.client.wire.Topology;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Problem;
-import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -183,11 +182,6 @@ class SessionTest {
 
     await(session.write(ASK));
 
-    List<String> cited = session.receipts();
-    if (isShared) {
-      KnownBug.stillBreaks(() -> assertThat(cited).doesNotContain("stale"));
-    } else {
-      assertThat(cited).doesNotContain("stale");
-    }
+    assertThat(session.receipts()).doesNotContain("stale");
   }
 }
