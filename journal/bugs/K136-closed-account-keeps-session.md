@@ -1,5 +1,7 @@
 # K136: A closed account keeps its session for up to eight hours
 
+**Fixed in 0.7.0.** A session ends with the provider's token, and is renewed: see [the decision](../people-and-their-sessions.md). The rest of this file tells of 0.6.0.
+
 **Found** by a model that read the journal. Revoking its name ends that at once.
 
 **Cause.** A session is the cluster's own token, so that an incident goes on while the provider is down.

@@ -1,5 +1,7 @@
 # N1504: Another application's token was an operator's
 
+**Fixed in 0.7.0.** An agent's token from another client needs `oidc.audience` too: see [the decision](../people-and-their-sessions.md). The rest of this file tells of 0.6.0.
+
 **Found** by an outside check of sign-on, by a model. A wiki's access token ordered and applied a revocation.
 
 **Cause.** Any token with the client's id among its audiences counted.

@@ -1,5 +1,7 @@
 # N2106: `import` took a joined file's second header for a row
 
+**Fixed in 0.7.0.** A line with the key column's name in any cell stops the import, which ends the limit below: see [the decision](../refusing-what-can-mean-two-things.md). The rest of this file tells of 0.6.0.
+
 - **Found by** an outside check of the fixes to imports, by a model.
 - **Cause.** Only an equal header was known as one, and only a capital E as rounding. A bare quote in a header was paired with one in the first row, so values were trimmed.
 - **Fix.** Any line of several column names, with the key, is a bad row, and the rows after it go by it. A UTF-8 mark in a file of another encoding stops the import. A quote counts only at the start of a name.

@@ -1,5 +1,7 @@
 # N2273: A revoked person came back when the provider got another address
 
+**Fixed in 0.7.0.** Every account is on record, which ends the limit below: see [the decision](../people-and-their-sessions.md). The rest of this file tells of 0.6.0.
+
 **Found** by an outside check of the clients' fixes, by a model. She signed on as `NAME/2`.
 
 **Cause.** An account is its issuer and subject, so her name seemed to be another's.

@@ -1,6 +1,5 @@
 package dev.unpick.client;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.Op;
 import dev.unpick.model.ActionId;
@@ -19,6 +18,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -144,8 +144,7 @@ public final class Session {
   }
 
   /** In the write's own partition, so that it needs no other. */
-  private CompletableFuture<String> bundle(
-      List<String> receipts, Request.Write write) {
+  private CompletableFuture<String> bundle(List<String> receipts, Request.Write write) {
     String key;
     try {
       key = Objects.requireNonNullElse(client.keyOf(write), ANY_KEY);
