@@ -9,16 +9,18 @@ import dev.unpick.model.api.Receipt;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,7 @@ public final class Session {
   private final List<OpenSave> doubted = new ArrayList<>();
 
   /** The marks of each write that waits for bundles. A bundle's refusal is that of them all. */
-  private final List<Queue<Runnable>> bundling = new CopyOnWriteArrayList<>();
+  private final Map<Object, Queue<Runnable>> bundling = new ConcurrentHashMap<>();
 
   Session(UnpickClient client, String token) {
     this.client = client;
@@ -110,12 +112,13 @@ public final class Session {
   }
 
   private CompletableFuture<List<String>> receiptsFor(Request.Write write, Queue<Runnable> ifTold) {
-    bundling.add(ifTold);
+    var wait = new Object();
+    bundling.put(wait, ifTold);
     try {
       return Cited.receipts(cited(write), some -> bundle(some, write))
-          .whenComplete((_, _) -> bundling.remove(ifTold));
+          .whenComplete((_, _) -> bundling.remove(wait));
     } catch (RefusedException e) {
-      bundling.remove(ifTold);
+      bundling.remove(wait);
       ifTold.add(citations::refusedAsExpired);
       return CompletableFuture.failedFuture(e);
     }
@@ -131,7 +134,7 @@ public final class Session {
         : CompletableFuture.failedFuture(obstacle);
   }
 
-  private CompletableFuture<Saved> send(Request.Write write, List<Queue<Runnable>> ifTold) {
+  private CompletableFuture<Saved> send(Request.Write write, Collection<Queue<Runnable>> ifTold) {
     return client
         .write(token, write)
         .whenComplete(
@@ -151,7 +154,9 @@ public final class Session {
     } catch (IOException | IllegalArgumentException _) {
       key = ANY_KEY; // The write's own refusal says what is wrong with it.
     }
-    return send(new Request.Write(write.service(), new Request.Cite(key), "", receipts), bundling)
+    return send(
+            new Request.Write(write.service(), new Request.Cite(key), "", receipts),
+            bundling.values())
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
@@ -173,7 +178,7 @@ public final class Session {
   }
 
   private synchronized void refused(
-      Request.Write write, RefusedException stale, List<Queue<Runnable>> ifTold) {
+      Request.Write write, RefusedException stale, Collection<Queue<Runnable>> ifTold) {
     citations.takeApart(write.receipts(), stale.refusal().stale());
     Runnable mark = () -> citations.refused(write.receipts(), stale.refusal().stale());
     ifTold.forEach(marks -> marks.add(mark));
