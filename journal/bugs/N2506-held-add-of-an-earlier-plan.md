@@ -1,5 +1,6 @@
 # N2506: A held add overwrote a counter, if 0.5.0 had kept it inside a plan
 
+- **State.** The oracle [now tells the two readings apart](../holding-at-released-results.md#verify).
 - **Found by** reading the fix of N2503. It was never released.
 - **How it showed.** As in N2503: a balance of 10 instead of 1,010.
 - **Cause.** Such a keep is stored as a plain insert, and no earlier revision shows the add.

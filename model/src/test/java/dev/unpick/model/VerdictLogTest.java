@@ -39,7 +39,8 @@ final class VerdictLogTest {
             HistoryCodec.VERDICT.encode(new Verdict(ID, choice, input, seen)));
     revised =
         revised.plus(
-            new Revision(repair, OFFERED, read, Run.CANCELLED, null, false, new Trigger.Ruled()));
+            new Revision(
+                repair, OFFERED, read, Run.CANCELLED, null, false, new Trigger.Ruled(), false));
   }
 
   private Ruled without(long repair) {

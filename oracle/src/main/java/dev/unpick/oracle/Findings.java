@@ -71,6 +71,10 @@ final class Findings {
     return reason != null;
   }
 
+  synchronized void unproven() {
+    exempt.merge(Oracle.Exemption.UNPROVEN, 1L, Long::sum);
+  }
+
   synchronized boolean isEmpty() {
     return counts.isEmpty();
   }

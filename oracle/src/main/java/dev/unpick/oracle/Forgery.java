@@ -1,6 +1,9 @@
 package dev.unpick.oracle;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.Json;
 import dev.unpick.model.Position;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Revised;
@@ -20,6 +23,14 @@ public final class Forgery {
     page.remove(action, action.successor());
     return new Batch.Put(
         Spaces.REVISION_INDEX, Keys.of(page.until()), RevisionPage.CODEC.encode(page));
+  }
+
+  /** The repairs as release 0.6.0 recorded them, without those that were withheld before each. */
+  public static List<RepairView> withoutWithheld(List<RepairView> repairs) {
+    return repairs.stream()
+        .map(it -> Json.read(Json.write(it), ObjectNode.class).without("withheldBefore"))
+        .map(it -> Json.read(it.toString(), RepairView.class))
+        .toList();
   }
 
   /** Gives an action other revisions, in a store that no machine has open. */

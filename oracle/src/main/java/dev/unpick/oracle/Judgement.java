@@ -1,6 +1,7 @@
 package dev.unpick.oracle;
 
 import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param wouldSucceed for a request that stays refused; null if there is no telling
  * @param executed whether the run's reads are those of a real execution at this position
  * @param basis for an action in doubt, the run that its results come from
+ * @param held whether that is an earlier revision's, since its kept run is a relapse
+ * @param proven false if the record allows other judgements too, and this one is the engine's
  */
 record Judgement(
     Run run,
@@ -20,7 +23,9 @@ record Judgement(
     boolean kept,
     @Nullable Boolean wouldSucceed,
     boolean executed,
-    @Nullable Run basis) {
+    @Nullable Run basis,
+    boolean held,
+    boolean proven) {
   static final Judgement CANCELLED = of(Run.CANCELLED);
 
   Judgement(
@@ -29,11 +34,24 @@ record Judgement(
       boolean kept,
       @Nullable Boolean wouldSucceed,
       boolean executed) {
-    this(run, cause, kept, wouldSucceed, executed, null);
+    this(run, cause, kept, wouldSucceed, executed, null, false, true);
   }
 
   static Judgement of(Run run) {
     return new Judgement(run, null, false, false, true);
+  }
+
+  Judgement onHold() {
+    return new Judgement(run, cause, kept, wouldSucceed, executed, basis, true, proven);
+  }
+
+  Judgement unproven() {
+    return new Judgement(run, cause, kept, wouldSucceed, executed, basis, held, false);
+  }
+
+  /** Whether the engine has these results, and holds the action just if this does. */
+  boolean isClaimedIn(Revised recorded) {
+    return held == recorded.standing().isHeld() && Runs.sameResults(run, recorded.current());
   }
 
   boolean awaitsDecision() {

@@ -10,8 +10,6 @@ import dev.unpick.sdk.Field;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -31,6 +29,9 @@ final class KeptRun {
   private final Subject subject;
   private final Orders.Standing orders;
   private final Function<Orders.Standing, @Nullable Snapshot> seen;
+  private final Reads then;
+  private final View present;
+  private final boolean lacksOrderedCode;
 
   // The run so far, and what it was made of.
   private Run run;
@@ -47,6 +48,7 @@ final class KeptRun {
   /**
    * Step 1: the first run that succeeds on what was recorded.
    *
+   * @param then for an earlier doubt, the values that were right at its time
    * @param ordered by input, the code of its patch or its {@code run}. Null if it has neither
    * @param own by input, the code of its time
    */
@@ -54,6 +56,7 @@ final class KeptRun {
       World world,
       Subject subject,
       Orders.Standing orders,
+      Reads then,
       Function<Orders.Standing, @Nullable Snapshot> seen,
       @Nullable Function<String, Code> ordered,
       Function<String, Code> own) {
@@ -61,11 +64,14 @@ final class KeptRun {
     this.subject = subject;
     this.orders = orders;
     this.seen = seen;
+    this.then = then;
+    present = new View(world, subject.partition(), List.of(then.uncited()));
     run = subject.action().run();
     offered = run.input();
     reads = List.of(run.reads().uncited());
     code = own;
-    if (ordered == null || !succeedsWith(ordered, orders, 0)) {
+    lacksOrderedCode = ordered != null && !succeedsWith(ordered, orders, 0);
+    if (ordered == null || lacksOrderedCode) {
       succeedsWith(own, orders.withoutRuns(), 1);
     }
   }
@@ -75,11 +81,15 @@ final class KeptRun {
     return run;
   }
 
+  boolean lacksOrderedCode() {
+    return lacksOrderedCode;
+  }
+
   private boolean succeedsWith(Function<String, Code> candidate, Orders.Standing all, int fewest) {
     for (int count = all.inputs(); count >= fewest; count--) {
       Orders.Standing some = all.withInputs(count);
       Snapshot saw = seen.apply(some);
-      Run tried = onWhatWasSeen(subject, some, candidate, saw);
+      Run tried = onWhatWasSeen(subject, some, candidate, saw, then);
       if (tried.isDone()) {
         if (saw != null) {
           offered = saw.offered();
@@ -99,14 +109,15 @@ final class KeptRun {
       Subject subject,
       Orders.Standing orders,
       Function<String, Code> code,
-      @Nullable Snapshot saw) {
+      @Nullable Snapshot saw,
+      Reads then) {
     Run first = subject.action().run();
     if (saw != null) {
-      return attempt(code, orders.input(saw.offered()), List.of(saw.reads(), first.reads()));
+      return attempt(code, orders.input(saw.offered()), List.of(saw.reads(), first.reads(), then));
     }
     return first.isCancelled()
         ? first
-        : attempt(code, orders.input(first.input()), List.of(first.reads()));
+        : attempt(code, orders.input(first.input()), List.of(first.reads(), then));
   }
 
   private static Run attempt(Function<String, Code> byInput, String input, List<Reads> earlier) {
@@ -115,9 +126,9 @@ final class KeptRun {
   }
 
   /** Step 2: takes each of today's changes with which the handler still succeeds. */
-  void approachToday() {
+  void approach(String offeredNow) {
     for (int pass = 0; pass < 2 && run.isDone() && !code.apply(run.input()).isFact(); pass++) {
-      take(Objects.requireNonNull(subject.offered()), inputs, reads);
+      take(offeredNow, inputs, reads);
       for (int count = inputs + 1; count <= orders.inputs(); count++) {
         take(offered, count, reads);
       }
@@ -132,14 +143,19 @@ final class KeptRun {
   }
 
   /** Step 2, but for the wrong values that the action's author had cited. */
-  void approachButForCitations() {
+  void approachButForCitations(String offeredNow) {
     Reads first = subject.action().run().reads().uncited();
+    if (present.differences(first).isEmpty()
+        || subject.action().run().reads().citations().stream()
+            .allMatch(it -> World.agree(now(it), it.values(), it.mask()))) {
+      return;
+    }
     int own = subject.partition();
     var rows = new ArrayList<Reads.Local>();
     var whole = new HashSet<RowRef>();
     for (Reads.Local read : first.rows()) {
       long cells = citedAlike(own, read.row(), read.values()) & read.mask();
-      if (cells != 0 && read.values().exists() != world.rows(own).get(read.row()).exists()) {
+      if (cells != 0 && read.values().exists() != present.row(read.row()).exists()) {
         whole.add(read.row());
       }
       rows.add(
@@ -167,7 +183,7 @@ final class KeptRun {
             first.guards().stream().filter(stays).toList(),
             List.of(),
             first.remotes().stream().map(narrow).toList());
-    approachToday();
+    approach(offeredNow);
   }
 
   /** Each with only the cells that have changed. */
@@ -192,7 +208,8 @@ final class KeptRun {
     Run tried =
         input.equals(run.input()) && otherReads.equals(reads)
             ? run
-            : attempt(code, input, Stream.concat(otherReads.stream(), Stream.of(chosen)).toList());
+            : attempt(
+                code, input, Stream.concat(otherReads.stream(), Stream.of(chosen, then)).toList());
     if (tried.isDone()) {
       run = tried;
       offered = otherOffer;
@@ -205,48 +222,20 @@ final class KeptRun {
   /** By name, the tables in which anything that was read has changed, with their changed fields. */
   private SortedMap<String, SortedMap<String, Integer>> changedFields() {
     var changed = new TreeMap<String, SortedMap<String, Integer>>();
-    reads.forEach(each -> note(changed, each));
-    return changed;
-  }
-
-  private void note(Map<String, SortedMap<String, Integer>> changed, Reads reads) {
-    int own = subject.partition();
-    Rows rows = world.rows(own);
-    for (Reads.Local read : reads.rows()) {
-      note(
-          changed,
-          own,
-          read.row().table(),
-          rows.get(read.row()).differences(read.values()) & read.mask());
-    }
-    for (Reads.Guard guard : reads.guards()) {
-      boolean holds = rows.get(guard.row()).get(guard.cell()).count() >= guard.floor();
-      note(changed, own, guard.row().table(), holds == guard.held() ? 0 : Cells.bit(guard.cell()));
-    }
-    for (Reads.Scan scan : reads.scans()) {
-      boolean same = rows.stillShows(scan);
-      note(changed, own, scan.table(), same ? 0 : Cells.EXISTENCE);
-    }
-    for (Reads.Remote read : reads.remotes()) {
-      note(
-          changed,
-          read.partition(),
-          read.row().table(),
-          now(read).differences(read.values()) & read.mask());
-    }
-  }
-
-  private void note(
-      Map<String, SortedMap<String, Integer>> changed, int partition, int table, long cells) {
-    if (cells != 0) {
-      SortedMap<String, Integer> fields =
-          changed.computeIfAbsent(name(partition, table), _ -> new TreeMap<>());
-      for (Field<?> field : world.catalog().ofPartition(partition).table(table).fields()) {
-        if (Cells.has(cells, field.number())) {
-          fields.put(field.name(), field.number());
+    for (Reads each : reads) {
+      for (View.Cell cell : present.differences(each)) {
+        SortedMap<String, Integer> fields =
+            changed.computeIfAbsent(
+                name(cell.partition(), cell.row().table()), _ -> new TreeMap<>());
+        for (Field<?> field :
+            world.catalog().ofPartition(cell.partition()).table(cell.row().table()).fields()) {
+          if (field.number() == cell.number()) {
+            fields.put(field.name(), field.number());
+          }
         }
       }
     }
+    return changed;
   }
 
   private String name(int partition, int table) {
@@ -255,7 +244,14 @@ final class KeptRun {
   }
 
   private Cells now(Reads.Remote read) {
-    return world.at(read.partition(), read.row(), read.point());
+    if (!read.cited()) {
+      return present.lookUp(read.partition(), read.row(), read.point());
+    }
+    return then.citations().stream()
+        .filter(it -> it.with(read.mask(), read.values()).equals(read))
+        .map(Reads.Remote::values)
+        .findFirst()
+        .orElseGet(() -> world.at(read.partition(), read.row(), read.point()));
   }
 
   /** What the reads no longer tell is found as it is today. */
@@ -273,11 +269,12 @@ final class KeptRun {
   /** It passes over the rows that have come or gone. */
   private Reads without(Reads reads, String table, int cell) {
     int own = subject.partition();
-    var then = new View(world, own, this.reads);
+    var seenThen =
+        new View(world, own, Stream.concat(this.reads.stream(), Stream.of(then)).toList());
     Predicate<RowRef> isTaken =
         row ->
             name(own, row.table()).equals(table)
-                && then.row(row).exists() == world.rows(own).get(row).exists();
+                && seenThen.row(row).exists() == present.row(row).exists();
     Predicate<Reads.Remote> isTakenThere =
         it ->
             name(it.partition(), it.row().table()).equals(table)

@@ -15,13 +15,13 @@ final class KeptWrites {
    * Writes to rows that are not there are dormant. Where the run created a row that is now there,
    * it sets only the fields that it filled in.
    */
-  static Run inDoubt(Run kept, Run recorded, Rows rows) {
+  static Run inDoubt(Run kept, Run recorded, View rows) {
     if (kept.isCancelled()) {
       return Run.refused(Run.Status.FAILED, "", "", Reads.NONE);
     }
     var writes = new ArrayList<Write>();
     for (Write write : kept.writes()) {
-      boolean exists = rows.get(write.row()).exists();
+      boolean exists = rows.row(write.row()).exists();
       if (exists && creates(write, kept, recorded)) {
         Cells fields = write.values().with(0, Value.Missing.ABSENT);
         long filled = fields.differences(Cells.EMPTY);
@@ -44,7 +44,7 @@ final class KeptWrites {
     }
     return kept.withWrites(
         writes.stream()
-            .flatMap(it -> CounterRange.within(it, rows.get(it.row())).stream())
+            .flatMap(it -> CounterRange.within(it, rows.row(it.row())).stream())
             .toList());
   }
 
@@ -57,17 +57,20 @@ final class KeptWrites {
   }
 
   /** Kept results, with the writes as they were shown where those no longer lack a row. */
-  static Run onRowsThatAreBack(Run kept, Run shown, Rows rows) {
+  static Run onRowsThatAreBack(Run kept, Run shown, View rows) {
     var writes = new ArrayList<Write>();
     for (Write write : kept.writes()) {
-      Write waited = shown.write(write.row());
       writes.add(
-          waited != null && waited.dormant() && rows.get(write.row()).exists() ? waited : write);
+          shown.writes().stream()
+              .filter(it -> it.dormant() && it.row().equals(write.row()))
+              .filter(it -> rows.row(it.row()).exists())
+              .findFirst()
+              .orElse(write));
     }
     return kept.withWrites(writes);
   }
 
-  /** In release 0.5.0, a kept add that created its row was stored just like a plain insert. */
+  /** One reading of an insert that a keep may have made of an add, where nothing tells. */
   static Run withAddsOf(Run recorded, Run kept) {
     var writes = new ArrayList<Write>();
     for (Write write : kept.writes()) {

@@ -30,11 +30,13 @@ record Player(World world, Judge judge, Audit audit, Predicate<Subject> isExempt
     return right;
   }
 
-  /** Nothing vouches for an undone refusal. One that an earlier release undid asked nobody. */
-  private static Run answering(Subject subject, Run right) {
-    Run held = subject.recorded().current();
-    boolean undoneEarlier = held.isCancelled() && !held.isCancelledRefusal();
-    return right.isCancelled() && subject.action().isRefusedRequest() && !undoneEarlier
+  /** Only for an action whose answer somebody has cited. Nothing vouches for an undone refusal. */
+  private Run answering(Subject subject, Run right) {
+    if (Audit.isUnmarkedRefusal(subject)) {
+      audit.noteUnproven();
+      return right;
+    }
+    return right.isCancelled() && subject.action().isRefusedRequest()
         ? Run.CANCELLED_REFUSAL
         : right;
   }

@@ -41,10 +41,12 @@ final class Rulings {
 
   private final Set<Long> earlierTakeBacks = new HashSet<>();
 
-  /** The repairs whose relapses an operator has accepted. */
-  private final Set<Long> accepted = new HashSet<>();
+  /**
+   * By a repair whose relapses an operator has accepted, the order of the one that publishes them.
+   */
+  private final Map<Long, Long> accepted = new HashMap<>();
 
-  private final Set<Long> completingStopped = new HashSet<>();
+  private final Map<Long, @Nullable List<Long>> withheld = new HashMap<>();
 
   private final List<RepairView> repairs;
   private final long lastOfEarlierRelease;
@@ -85,6 +87,7 @@ final class Rulings {
             repair -> {
               orders.put(repair.id(), repair.order());
 
+              withheld.put(repair.id(), repair.withheldBefore());
               add(repair);
             });
   }
@@ -93,10 +96,6 @@ final class Rulings {
     verdicts.add(repair, ordersOf.apply(repair));
     long horizon = repair.expiredBeforeMicros();
     for (Ruling ruling : repair.rulings()) {
-      if ((ruling instanceof Ruling.TakeBack back && back.stopped())
-          || (ruling instanceof Ruling.Relapses held && stopped.contains(held.repair()))) {
-        completingStopped.add(repair.id());
-      }
       switch (ruling) {
         case Ruling.Revoke _, Ruling.Reinstate _ when stopped.contains(repair.id()) -> {}
         case Ruling.Revoke revoke ->
@@ -110,7 +109,8 @@ final class Rulings {
 
         case Ruling.TakeBack _ when isOfEarlierRelease(repair.id()) ->
             earlierTakeBacks.add(repair.id());
-        case Ruling.Relapses held when held.accepted() -> accepted.add(held.repair());
+        case Ruling.Relapses held when held.accepted() ->
+            accepted.put(held.repair(), repair.order());
         case Ruling.OnHandler patch -> patches.add(repair, patch);
         case Ruling.Unblock unblock -> unblock(unblock);
         case Ruling.Reinstate(String principal) -> end(principal, _ -> true, horizon);
@@ -219,22 +219,21 @@ final class Rulings {
 
   /** A repair holds its relapses until they are accepted, or it is taken back. */
   boolean mayHold(long repair) {
-    return !accepted.contains(repair) && !stopped.contains(repair);
+    return !accepted.containsKey(repair) && !stopped.contains(repair);
   }
 
-  /** So may a repair be that completes a stopped one. After a loss, a stop's record may be gone. */
-  boolean mayBeTakenBack(long repair) {
-    return stopped.contains(repair) || completingStopped.contains(repair) || lost != null;
+  /** Whether one repair's relapses had been accepted when another published. */
+  boolean wasAcceptedBy(long holder, long repair) {
+    return accepted.getOrDefault(holder, Long.MAX_VALUE) <= order(repair);
+  }
+
+  /** See {@link RepairView#withheldBefore}. */
+  @Nullable List<Long> withheldBefore(long repair) {
+    return withheld.get(repair);
   }
 
   boolean takesBack(long repair, long earlier) {
     return Objects.equals(takeBacks.get(earlier), repair);
-  }
-
-  /** Whether a repair was published between a stopped one and its take-back. */
-  boolean ranUnderStoppedOrders(long repair) {
-    return takeBacks.entrySet().stream()
-        .anyMatch(it -> order(it.getKey()) < order(repair) && order(repair) < order(it.getValue()));
   }
 
   boolean isOfEarlierRelease(long repair) {

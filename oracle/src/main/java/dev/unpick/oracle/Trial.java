@@ -81,10 +81,17 @@ final class Trial {
     if (latest != null && rulings.isOfEarlierRelease(latest.repair())) {
       return byValues(latest);
     }
+    Judgement right = byRules();
     Judgement unreplayed = keptWithoutCode();
-    if (unreplayed != null) {
-      return unreplayed;
-    }
+    return unreplayed == null
+            || (unreplayed.cause() == right.cause()
+                && right.kept()
+                && right.isClaimedIn(subject.recorded()))
+        ? right
+        : unreplayed.unproven();
+  }
+
+  private Judgement byRules() {
     Cause cause = causeWithoutRunning();
     if (cause != null) {
       return doubt(cause);
@@ -134,7 +141,7 @@ final class Trial {
             doubt(claimed.cause()),
             doubt(claimed.cause(), code -> code.once(Presence.LOADED)),
             doubt(claimed.cause(), code -> code.once(least)))
-        .filter(Judgement::kept)
+        .filter(it -> it.kept() && it.isClaimedIn(subject.recorded()))
         .findFirst()
         .orElse(null);
   }
@@ -225,8 +232,9 @@ final class Trial {
 
   /** A fact runs only on what it really found, or on what a person has vouched for. */
   private boolean mayRecordFact(Run today) {
-    if (holdsToday(KeptRun.onWhatWasSeen(subject, orders, this::code, null))
-        || holdsToday(KeptRun.onWhatWasSeen(subject, orders, this::code, seenBy(orders)))) {
+    if (holdsToday(KeptRun.onWhatWasSeen(subject, orders, this::code, null, Reads.NONE))
+        || holdsToday(
+            KeptRun.onWhatWasSeen(subject, orders, this::code, seenBy(orders), Reads.NONE))) {
       return true;
     }
     boolean isOwed =
@@ -238,94 +246,68 @@ final class Trial {
 
   /** Where code came or went during the repair, its kept run may have been made without that. */
   private Judgement doubt(Cause cause) {
-    Judgement withCode = doubt(cause, code -> code.assuming(Presence.LOADED));
-    return Runs.sameResults(withCode.run(), subject.recorded().current())
-        ? withCode
-        : doubt(cause, code -> code.assuming(Presence.MISSING));
+    Judgement right = doubt(cause, code -> code.assuming(Presence.LOADED));
+    if (!right.isClaimedIn(subject.recorded())) {
+      right = doubt(cause, code -> code.assuming(Presence.MISSING)).unproven();
+    }
+    boolean isOnlyClaimed =
+        cause == Cause.READ_LOST
+            || (cause == Cause.HANDLER_MISSING && code(input).presence() == Presence.EITHER);
+    return isOnlyClaimed ? right.unproven() : right;
   }
 
   private Judgement doubt(Cause cause, UnaryOperator<Code> copies) {
-    KeptRun kept = keptRun(copies);
+    KeptRun kept = keptRun(copies, Reads.NONE);
+    approach(kept, cause, Objects.requireNonNull(subject.offered()));
+    var doubted =
+        new Hold.Doubted(
+            kept,
+            input,
+            run -> doubt(cause, run.withReads(input, Reads.NONE), run),
+            earlier -> {
+              KeptRun then = keptRun(copies, earlier.run().reads());
+              approach(
+                  then,
+                  Objects.requireNonNull(earlier.doubt()).cause(),
+                  Objects.requireNonNull(earlier.offered()));
+              return then;
+            },
+            patches.lastOrder());
+    return new Hold(world, rulings, subject, doubted).weigh(doubt(cause, kept.run(), first));
+  }
+
+  private void approach(KeptRun kept, Cause cause, String offered) {
     if ((cause == Cause.NOW_REJECTED || cause == Cause.NOW_THROWS) && !code(input).isFact()) {
-      kept.approachToday();
+      kept.approach(offered);
     } else if (cause == Cause.CITED_READ_CHANGED
-        && !citationsHold()
+        && !orders.isReplaced()
         && !isEdit()
-        && !code(input).isFact()
-        && !world.stillShows(subject.partition(), first.reads())) {
-      kept.approachButForCitations();
+        && !code(input).isFact()) {
+      kept.approachButForCitations(offered);
     }
-    Judgement held = held(cause);
-    return held != null ? held : doubt(cause, kept.run(), first);
-  }
-
-  /**
-   * Null unless the action is held, and has the results that it had before, or when it was held.
-   * Whether it had to be held depends on the sequence of repairs, which one replay does not have.
-   */
-  private @Nullable Judgement held(Cause cause) {
-    Revision latest = subject.recorded().latest();
-    if (latest == null
-        || !latest.isHeld()
-        || (latest.relapses() && !rulings.mayHold(latest.repair()))) {
-      return null;
-    }
-    boolean isLast = true;
-    for (Revision before : subject.earlier().revisions().reversed()) {
-      if (!isLast && !before.isHeld()) {
-        continue;
-      }
-      Run had =
-          before.run().isDone() ? asWritten(before).withReads(input, Reads.NONE) : Run.CANCELLED;
-      boolean wasKept = !before.isExecuted() && !before.isHeld() && !before.awaitsDecision();
-      for (Run run : wasKept ? List.of(had, KeptWrites.withAddsOf(first, had)) : List.of(had)) {
-        Judgement held = doubt(cause, run, run);
-        if (Runs.sameResults(held.run(), subject.recorded().current())) {
-          return held;
-        }
-      }
-      isLast &=
-          rulings.mayBeTakenBack(before.repair()) || rulings.ranUnderStoppedOrders(before.repair());
-    }
-    return null;
-  }
-
-  /**
-   * A keep has made an insert of each write that waited. It is that write again if its row is back.
-   */
-  private Run asWritten(Revision revision) {
-    Rows rows = world.rows(subject.partition());
-    Run shown =
-        subject.earlier().revisions().stream()
-            .map(Revision::run)
-            .filter(
-                it ->
-                    !revision.isExecuted()
-                        && Runs.sameResults(KeptWrites.onceKept(it), revision.run()))
-            .findFirst()
-            .orElse(revision.run());
-    return KeptWrites.onRowsThatAreBack(revision.run(), shown, rows);
   }
 
   private Judgement doubt(Cause cause, Run kept, Run recorded) {
     Run results =
-        KeptWrites.inDoubt(kept, recorded, world.rows(subject.partition()))
+        KeptWrites.inDoubt(kept, recorded, new View(world, subject.partition(), List.of()))
             .withReads(input, Reads.NONE);
     Run answered = KeptWrites.onceKept(results);
     boolean isKept =
         subject.recorded().revisions().stream().anyMatch(shown -> isKept(shown, cause, answered));
-    return new Judgement(isKept ? answered : results, cause, isKept, false, false, kept);
+    return new Judgement(
+        isKept ? answered : results, cause, isKept, false, false, kept, false, true);
   }
 
   private Run keptRun() {
-    return keptRun(code -> code.assuming(Presence.LOADED)).run();
+    return keptRun(code -> code.assuming(Presence.LOADED), Reads.NONE).run();
   }
 
-  private KeptRun keptRun(UnaryOperator<Code> copies) {
+  private KeptRun keptRun(UnaryOperator<Code> copies, Reads then) {
     return new KeptRun(
         world,
         subject,
         orders,
+        then,
         this::seenBy,
         hasOrderedCode() ? given -> copies.apply(code(given)) : null,
         given ->

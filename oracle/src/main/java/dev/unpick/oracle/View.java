@@ -5,14 +5,52 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
  * What one execution in a partition finds: what the first of some earlier reads tells, and
  * otherwise the world as it is.
  */
 record View(World world, int partition, List<Reads> earlier) {
+  /** A scan counts as the existence of its first key. */
+  record Cell(int partition, RowRef row, boolean lookedUp, int number) {}
+
+  /** The cells that some reads found otherwise, their citations aside. */
+  Set<Cell> differences(Reads reads) {
+    var found = new HashSet<Cell>();
+    for (Reads.Local read : reads.rows()) {
+      long cells = row(read.row()).differences(read.values()) & read.mask();
+      add(found, cells, it -> new Cell(partition, read.row(), false, it));
+    }
+    for (Reads.Remote read : reads.uncited().remotes()) {
+      Cells now = lookUp(read.partition(), read.row(), read.point());
+      long cells = now.differences(read.values()) & read.mask();
+      add(found, cells, it -> new Cell(read.partition(), read.row(), true, it));
+    }
+    for (Reads.Guard guard : reads.guards()) {
+      if (guard.held() != atLeast(guard.row(), guard.cell(), guard.floor())) {
+        found.add(new Cell(partition, guard.row(), false, guard.cell()));
+      }
+    }
+    for (Reads.Scan scan : reads.scans()) {
+      int most = scan.keys().size() + 1;
+      if (!keys(scan.table(), scan.from(), scan.to(), most, _ -> scan.to()).equals(scan.keys())) {
+        found.add(new Cell(partition, new RowRef(scan.table(), scan.from()), false, 0));
+      }
+    }
+    return found;
+  }
+
+  private static void add(Set<Cell> found, long cells, IntFunction<Cell> cell) {
+    for (long rest = cells; rest != 0; rest &= rest - 1) {
+      found.add(cell.apply(Cells.first(rest)));
+    }
+  }
+
   Cells row(RowRef row) {
     Cells cells = world.rows(partition).get(row);
     for (Reads reads : earlier.reversed()) {

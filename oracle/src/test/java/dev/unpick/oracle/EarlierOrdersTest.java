@@ -79,7 +79,8 @@ final class EarlierOrdersTest {
                     undone.run(),
                     null,
                     false,
-                    undone.trigger()));
+                    undone.trigger(),
+                    false));
     Group group = unpick.cluster().group(action.partition());
     group.stop(0);
     Forgery.replace(group.store(), earlier);

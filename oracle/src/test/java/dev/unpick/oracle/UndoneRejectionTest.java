@@ -8,6 +8,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
@@ -22,6 +23,7 @@ import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.RefusedException;
 import dev.unpick.testkit.TestCluster;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,9 +67,12 @@ final class UndoneRejectionTest {
   }
 
   private void assertVerifies() {
+    assertThat(check(unpick.repairs()).examples()).isEmpty();
+  }
+
+  private Report check(List<RepairView> repairs) {
     var stores = unpick.cluster().partitions().stream().map(Group::store).toList();
-    assertThat(Oracle.of(unpick.cluster().catalog(), stores, unpick.repairs()).check().examples())
-        .isEmpty();
+    return Oracle.of(unpick.cluster().catalog(), stores, repairs).check();
   }
 
   @ParameterizedTest
@@ -105,7 +110,7 @@ final class UndoneRejectionTest {
   }
 
   @Test
-  void whatAnEarlierReleaseUndidWithoutAskingStillVerifies() {
+  void whatAnEarlierReleaseUndidWithoutAskingIsNoError_butUnproven() {
     Reply.Refused rejection = buyOnAWrongStock();
     unpick.revoke("buyer");
     ActionId purchase = requireNonNull(rejection.action());
@@ -118,6 +123,9 @@ final class UndoneRejectionTest {
 
     creditFor(rejection);
 
-    assertVerifies();
+    assertThat(check(unpick.repairs()).wrongStatuses()).as("by this release").isOne();
+    Report earlier = check(Forgery.withoutWithheld(unpick.repairs()));
+    assertThat(earlier.examples()).isEmpty();
+    assertThat(earlier.exempt()).containsEntry(Oracle.Exemption.UNPROVEN, 1L);
   }
 }

@@ -74,6 +74,7 @@ class TerminalTest {
         null,
         List.of(),
         null,
+        null,
         null);
   }
 

@@ -26,7 +26,7 @@ record Caveats(
           "Unpick's own code decodes the stores, the orders and the effects' statuses");
 
   /** What could hide an error of this very repair. */
-  List<String> gaps(boolean startIsSure, long replacedUnchecked) {
+  List<String> gaps(boolean startIsSure, long replacedUnchecked, List<Report> replays) {
     var gaps = new ArrayList<String>();
     add(
         gaps,
@@ -37,6 +37,13 @@ record Caveats(
       add(gaps, counted - own.actionCount(), "Actions of this repair that have expired");
     }
     add(gaps, own.withoutCode, "Actions whose code the nodes said was missing");
+    add(
+        gaps,
+        replays.stream()
+            .mapToLong(it -> it.exempt().getOrDefault(Oracle.Exemption.UNPROVEN, 0L))
+            .max()
+            .orElse(0),
+        "Actions in doubt whose results rest on the engine's word");
     add(gaps, waitingCalls, "Calls from before this repair that have not run");
     add(
         gaps,

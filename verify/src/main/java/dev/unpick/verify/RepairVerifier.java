@@ -112,7 +112,7 @@ public final class RepairVerifier {
           "The replay differs, but a resume of the coordinator may have lost orders that it needs");
     }
     var caveats = new Caveats(copy, repair, own, now, waiting.size(), leftOut);
-    List<String> gaps = caveats.gaps(startIsSure, unchecked);
+    List<String> gaps = caveats.gaps(startIsSure, unchecked, reports);
     Verification.Result ifClean =
         gaps.isEmpty() ? Verification.Result.VERIFIED : Verification.Result.INCOMPLETE;
     return new Verification(

@@ -49,6 +49,7 @@ class ShownPlansTest {
         total,
         List.of(),
         null,
+        null,
         null);
   }
 

@@ -231,6 +231,7 @@ final class OrdersInForce {
         null,
         List.of(),
         null,
+        null,
         null);
   }
 }

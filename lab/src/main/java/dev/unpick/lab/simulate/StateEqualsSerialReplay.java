@@ -74,9 +74,8 @@ final class StateEqualsSerialReplay implements Checker {
         losses.includeOrders()
             ? inForce.oracle(catalog)
             : Oracle.of(catalog, replicas.stores(), repairs.views()).withOrders(orders::of);
-    return (losses.any()
-            ? oracle.afterLosing(losses)
-            : oracle.onKeptRun(new RelapsesAreCounted(replicas, repairs)::checkKept))
+    return (losses.any() ? oracle.afterLosing(losses) : oracle)
+        .onKeptRun(new RelapsesAreCounted(replicas, repairs)::checkKept)
         .withDeployments(this::presence)
         .onEffect(effects)
         .thoroughly();

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  *     then has all of that, with what has left
  * @param followUps the automatic repairs that have applied the results of its outside effects
  * @param secondApproval why it takes two operators, while it is a plan that lacks them
+ * @param withheldBefore the repairs whose outside effects awaited approval when it was drafted.
+ *     Null if that is not on record
  */
 public record RepairView(
     long id,
@@ -60,7 +62,8 @@ public record RepairView(
     @Nullable Total needed,
     List<Long> followUps,
     @Nullable String secondApproval,
-    @Nullable NextSteps next) {
+    @Nullable NextSteps next,
+    @Nullable List<Long> withheldBefore) {
 
   public RepairView {
     followUps = Objects.requireNonNullElse(followUps, List.of()); // Earlier exports lack it.
@@ -162,7 +165,8 @@ public record RepairView(
         needed,
         followUps,
         secondApproval,
-        next);
+        next,
+        withheldBefore);
   }
 
   /** A repair's stage. */

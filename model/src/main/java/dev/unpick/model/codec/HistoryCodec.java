@@ -32,6 +32,9 @@ public final class HistoryCodec {
   /** Added to the tag of a verdict's choice if a snapshot follows the verdict. */
   private static final int WITH_SNAPSHOT = 64;
 
+  private static final int WOULD_SUCCEED = 1;
+  private static final int REPLACES_WITHHELD = 2;
+
   private static final int KEPT = 1;
 
   /** Release 0.5.0 marked a relapse that it had published with 2. */
@@ -178,7 +181,10 @@ public final class HistoryCodec {
       out.number(0); // Release 0.4.0 had a list of repairs here.
     }
     runs.writer().accept(out, revision.run());
-    out.optional(revision.doubt(), HistoryCodec::writeDoubt).flag(revision.wouldSucceed());
+    out.optional(revision.doubt(), HistoryCodec::writeDoubt)
+        .number(
+            (revision.wouldSucceed() ? WOULD_SUCCEED : 0)
+                | (revision.replacesWithheld() ? REPLACES_WITHHELD : 0));
     switch (revision.trigger()) {
       case Trigger.Ruled _ -> out.number(0);
       case Trigger.Amended _ -> out.number(1);
@@ -200,13 +206,21 @@ public final class HistoryCodec {
     }
     Run run = runs.reader().apply(in);
     Doubt doubt = in.optional(HistoryCodec::readDoubt);
-    boolean wouldSucceed = in.flag();
+    int flags = in.count();
     int tag = in.count();
     if (tag == REWORKED) {
       readRevision(in, runs);
       tag = in.count();
     }
-    return new Revision(repair, offered, verdicts, run, doubt, wouldSucceed, readTrigger(in, tag));
+    return new Revision(
+        repair,
+        offered,
+        verdicts,
+        run,
+        doubt,
+        (flags & WOULD_SUCCEED) != 0,
+        readTrigger(in, tag),
+        (flags & REPLACES_WITHHELD) != 0);
   }
 
   private static void writeDoubt(Encoder out, Doubt doubt) {

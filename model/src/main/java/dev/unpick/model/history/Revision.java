@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     reads of the replay
  * @param wouldSucceed whether a request that stays refused would have succeeded
  * @param trigger the first difference that brought it into the repair
+ * @param replacesWithheld whether the revision before it was still withheld, so that no receiver
+ *     was ever allowed to get those results
  */
 public record Revision(
     long repair,
@@ -20,11 +22,12 @@ public record Revision(
     Run run,
     @Nullable Doubt doubt,
     boolean wouldSucceed,
-    Trigger trigger) {
+    Trigger trigger,
+    boolean replacesWithheld) {
 
   /** A run that no repair has judged, or not as it is here. */
   public static Revision of(long repair, @Nullable String offered, VerdictLog verdicts, Run run) {
-    return new Revision(repair, offered, verdicts, run, null, false, new Trigger.Ruled());
+    return new Revision(repair, offered, verdicts, run, null, false, new Trigger.Ruled(), false);
   }
 
   public boolean awaitsDecision() {
@@ -63,8 +66,9 @@ public record Revision(
   }
 
   /** The same, as what a repair makes of a call that it moves. */
-  public Revision movedBy(long other) {
-    return new Revision(other, offered, verdicts, run, doubt, wouldSucceed, new Trigger.Amended());
+  public Revision movedBy(long other, boolean whileWithheld) {
+    return new Revision(
+        other, offered, verdicts, run, doubt, wouldSucceed, new Trigger.Amended(), whileWithheld);
   }
 
   /** Whether its results are those of a replay on the right values, and not of a kept run. */
@@ -82,10 +86,12 @@ public record Revision(
   }
 
   public Revision withDoubt(@Nullable Doubt other) {
-    return new Revision(repair, offered, verdicts, run, other, wouldSucceed, trigger);
+    return new Revision(
+        repair, offered, verdicts, run, other, wouldSucceed, trigger, replacesWithheld);
   }
 
   public Revision with(Run other) {
-    return new Revision(repair, offered, verdicts, other, doubt, wouldSucceed, trigger);
+    return new Revision(
+        repair, offered, verdicts, other, doubt, wouldSucceed, trigger, replacesWithheld);
   }
 }

@@ -112,6 +112,7 @@ public record RevisionEntry(
         run.withReads(input, run.reads()),
         revision.doubt(),
         revision.wouldSucceed(),
-        revision.trigger());
+        revision.trigger(),
+        revision.replacesWithheld());
   }
 }

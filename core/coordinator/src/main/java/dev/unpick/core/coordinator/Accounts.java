@@ -177,6 +177,11 @@ final class Accounts {
     return report == null ? Map.of() : report.claims();
   }
 
+  /** Whether any claim of a repair has been granted on its payer's approval. */
+  static boolean hasGranted(Repair payer, long repair) {
+    return payer.granted.keySet().stream().anyMatch(it -> it.startsWith(repair + "/"));
+  }
+
   private static String keyOf(long repair, int partition) {
     return repair + "/" + partition;
   }

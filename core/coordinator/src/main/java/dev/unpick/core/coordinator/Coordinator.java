@@ -408,6 +408,7 @@ public final class Coordinator implements Machine {
   }
 
   private void schedule() {
+    new Relapses(repairStore).dropOutdatedDrafts();
     overtakers.dropOrphans();
     scheduler.run();
     var epochs = new HashSet<Long>();

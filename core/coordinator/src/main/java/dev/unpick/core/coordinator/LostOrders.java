@@ -131,6 +131,7 @@ final class LostOrders {
       repairStore.discard(repair);
     } else {
       repair.attempt = null;
+      repair.withheldBefore = null;
       repair.outsideLimit = 0L;
       repair.doneMicros = now;
       repairStore.move(repair, Phase.DONE);

@@ -6,7 +6,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -47,27 +47,52 @@ record Relapses(RepairStore repairStore) {
         "Repair " + repair.id + " has ended with relapses since you read it. Read it again");
   }
 
-  /** The repairs whose revisions have put nothing right, once one is taken back. */
-  static Set<Long> voidWith(Repair stopped) {
-    var all = new TreeSet<>(stopped.takenBackMeanwhile);
-    all.add(stopped.id);
-    if (stopped.acceptedBy != null) {
-      all.add(stopped.acceptedBy);
+  /**
+   * The repairs that have published results which no receiver may get yet. A stopped one is among
+   * them for as long as its take-back is.
+   */
+  List<Long> withheld() {
+    var ids = new TreeSet<Long>();
+    for (Repair each : repairStore.active(this::isWithheld)) {
+      ids.add(each.id);
+      if (each.acceptedBy != null && !repairStore.is(each.acceptedBy, Phase::isOpen)) {
+        ids.add(each.acceptedBy);
+      }
+      if (each.kind == Repair.Kind.TAKE_BACK) {
+        ids.add(Objects.requireNonNull(each.follows));
+      }
+      ids.addAll(each.takenBackMeanwhile);
     }
-    return all;
+    return List.copyOf(ids);
   }
 
-  /** Call it when a take-back has ended. It ran under the orders of those that still wait. */
-  void noteTakenBack(Repair stopped, Repair takeBack) {
-    for (Repair waiting : repairStore.active(it -> mayYetBeTakenBack(it) && it.id != stopped.id)) {
-      waiting.takenBackMeanwhile.addAll(voidWith(stopped));
-      waiting.takenBackMeanwhile.add(takeBack.id);
-      repairStore.save(waiting);
-    }
+  /** A take-back or a follow-up waits too, if the approval that it is charged to is used up. */
+  private boolean isWithheld(Repair repair) {
+    return repair.phase().isPublished()
+        && (repair.isWithheld()
+            || (repair.needed != null
+                && repair.payer != null
+                && !Accounts.hasGranted(repairStore.payerOf(repair), repair.id)));
   }
 
-  private static boolean mayYetBeTakenBack(Repair repair) {
-    return repair.phase().isPublished() && (repair.isWithheld() || !repair.unfinishedIn.isEmpty());
+  /** Drops the unpublished drafts that were begun while other repairs were withheld. */
+  void dropOutdatedDrafts() {
+    List<Long> now = withheld();
+    repairStore.keepDrafts(it -> it.phase().mayHavePublished() || isDraftedUnder(it, now));
+  }
+
+  /** An overtaker shares no action with the repair that it has passed. */
+  private boolean isDraftedUnder(Repair repair, List<Long> withheld) {
+    List<Long> then = repair.withheldBefore;
+    if (then == null) {
+      return repair.phase().isApplying(); // Release 0.6.0 has given it its turn.
+    }
+    return withheld.containsAll(then)
+        && withheld.stream()
+            .allMatch(
+                it ->
+                    then.contains(it)
+                        || Objects.equals(repairStore.findOrThrow(it).overtook, repair.id));
   }
 
   /** Call it when a repair has ended. */

@@ -124,7 +124,10 @@ final class Repair {
   /** It is approved, and its outside effects wait only for that follow-up. */
   boolean awaitsRelapses;
 
-  /** The repairs that were taken back while its effects waited, with those that completed them. */
+  /** See {@link RepairView#withheldBefore}. It holds for a whole attempt. */
+  @Nullable List<Long> withheldBefore;
+
+  /** Only from release 0.6.0: the repairs that were taken back while its effects waited. */
   TreeSet<Long> takenBackMeanwhile = new TreeSet<>();
 
   /** Where the partitions were when its revocation was ordered. Null in an earlier format. */

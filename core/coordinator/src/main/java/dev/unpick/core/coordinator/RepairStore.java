@@ -439,8 +439,7 @@ final class RepairStore {
   /** Begins an attempt, unless it has one. */
   void draft(Repair repair) {
     if (repair.attempt == null) {
-      repair.attempt = epochs.newAttempt(repair);
-      save(repair);
+      begin(repair, epochs.newAttempt(repair));
     }
   }
 
@@ -448,9 +447,16 @@ final class RepairStore {
   void draftBeside(Repair repair, Repair ahead) {
     Repair.Attempt attempt = repair.attempt == null ? epochs.newAttemptBeside(ahead) : null;
     if (attempt != null) {
-      repair.attempt = attempt;
-      save(repair);
+      begin(repair, attempt);
     }
+  }
+
+  private void begin(Repair repair, Repair.Attempt attempt) {
+    repair.attempt = attempt;
+    if (!repair.phase().mayHavePublished()) {
+      repair.withheldBefore = new Relapses(this).withheld();
+    }
+    save(repair);
   }
 
   /** Drops the attempt of one that has published nothing, and its turn with it. */
@@ -487,11 +493,12 @@ final class RepairStore {
    */
   void publishAnew(Repair repair) {
     keepDrafts(repair::equals);
-    repair.attempt = epochs.newAttempt(repair);
+    Repair.Attempt attempt = epochs.newAttempt(repair);
+    begin(repair, attempt);
     if (repair.phase() == Phase.QUEUED) {
       start(repair);
     }
-    publishIn(repair, repair.attempt);
+    publishIn(repair, attempt);
   }
 
   private void publishIn(Repair repair, Repair.Attempt attempt) {

@@ -101,7 +101,8 @@ record RepairViews(
                 shown(repair),
                 repair.phase() == Phase.PLAN && isReadable(repair),
                 sharesOf(repair))
-            .steps());
+            .steps(),
+        repair.endedBefore || repair.mayHaveRunBefore ? null : repair.withheldBefore);
   }
 
   private RepairView.@Nullable Draft draftOf(Repair repair) {

@@ -42,9 +42,7 @@ final class Reversals {
     repairStore.finish(repair, shares, now);
     new Relapses(repairStore).announce(repair, now);
     if (repair.kind == Repair.Kind.TAKE_BACK) {
-      Repair stopped = repairStore.findOrThrow(Objects.requireNonNull(repair.follows));
-      new Relapses(repairStore).noteTakenBack(stopped, repair);
-      repairStore.release(stopped);
+      repairStore.release(repairStore.findOrThrow(Objects.requireNonNull(repair.follows)));
     } else if (repair.phase().isStopped()) {
       takeBack(repair, now);
     }

@@ -103,20 +103,21 @@ final class RulingSender {
                 source.id,
                 repair.redo.mayHaveLeft(),
                 losses),
-        onRepairs(partition));
+        relapsesIn(partition),
+        withheld());
   }
 
-  private List<Ruling> onRepairs(int partition) {
-    var found = new ArrayList<Ruling>();
-    for (Ruling ruling : withRedone().flatMap(each -> each.rulings.stream()).toList()) {
-      if (ruling instanceof Ruling.TakeBack back && back.stopped()) {
-        Relapses.voidWith(repairStore.findOrThrow(back.repair()))
-            .forEach(id -> found.add(new Ruling.TakeBack(id, true, 0, 0)));
-      } else if (ruling instanceof Ruling.Relapses held && held.partitions().contains(partition)) {
-        found.add(held);
-      }
-    }
-    return found;
+  private List<Ruling> relapsesIn(int partition) {
+    return withRedone()
+        .flatMap(each -> each.rulings.stream())
+        .filter(it -> it instanceof Ruling.Relapses held && held.partitions().contains(partition))
+        .toList();
+  }
+
+  /** One that release 0.6.0 has given its turn has no list. */
+  private List<Long> withheld() {
+    return Objects.requireNonNullElseGet(
+        repair.withheldBefore, new Relapses(repairStore)::withheld);
   }
 
   private Stream<Repair> withRedone() {

@@ -67,7 +67,7 @@ final class Rulings {
             Tables.Epoch.BRIEF,
             Codec.json(Directive.Brief.class),
             new Directive.Brief(
-                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null));
+                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null, null));
     verdicts = staging.table(space, Tables.Epoch.VERDICTS, Keys::of, HistoryCodec.VERDICTS);
     verdictCount = staging.register(space, Tables.Epoch.VERDICT_COUNT, Codec.NUMBER, 0L);
     index();
@@ -140,7 +140,8 @@ final class Rulings {
             List.of(),
             next.patches(),
             next.redo(),
-            next.onRepairs()));
+            next.onRepairs(),
+            next.withheld()));
     index();
   }
 

@@ -213,13 +213,6 @@ final class KeptRun {
             valuesOf(before).over(replayContext.source, Set.of()), replayContext.source);
   }
 
-  /** Whether it rests on an input or a value that was right for a revision, and is wrong now. */
-  boolean hasGoneWrongSince(Revision earlier) {
-    Source then = valuesOf(earlier.run()).over(replayContext.source, Set.of());
-    return (hasWrongInput() && input(best()).equals(earlier.run().input()))
-        || valuesOf(run(best())).endsBetween(then, replayContext.source);
-  }
-
   /** A revision's results, with the notes that a keep in release 0.5.0 left off its inserts. */
   Run withNotes(Run results, Revision published) {
     boolean mayLackThem =
@@ -259,7 +252,9 @@ final class KeptRun {
   }
 
   private boolean givesResultsOf(Revision doubted) {
-    Run run = KeptWrites.onRows(run(best()), present.apply(replayContext.source), replayContext);
+    Run run =
+        KeptWrites.onRows(
+            withKnownRows(run(best())), present.apply(replayContext.source), replayContext);
     return Outcomes.results(
             Objects.requireNonNull(doubted.doubt()).kept() ? KeptWrites.kept(run) : run)
         .equals(Outcomes.results(doubted.run()));

@@ -175,7 +175,9 @@ public final class KeyReplay {
       if (!stands && lineage.comesFromElsewhere()) {
         revision =
             Objects.requireNonNullElse(revision, lineage.past().standing())
-                .movedBy(setting.rulings().repair());
+                .movedBy(
+                    setting.rulings().repair(),
+                    setting.rulings().relapses().withholdsLast(lineage.past()));
       }
     } catch (Suspended e) {
       if (view.takePause()) {

@@ -2,7 +2,6 @@ package dev.unpick.core.replay;
 
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -19,10 +18,7 @@ final class Relapse {
   /** The run whose results stand instead of those of a kept run, or null if it is no relapse. */
   static @Nullable Run heldRun(ReplayContext replayContext, KeptRun kept, Run results) {
     RelapseRulings rulings = replayContext.setting.rulings().relapses();
-    List<Revision> past =
-        replayContext.stored.revisions().stream()
-            .filter(it -> !rulings.stopped().contains(it.repair()))
-            .toList();
+    List<Revision> past = rulings.released(replayContext.stored);
     Revision published = replayContext.published;
     // A transaction has no results but those that its database has recorded.
     if (past.isEmpty()
@@ -31,28 +27,6 @@ final class Relapse {
         || (published.relapses() && rulings.accepted().contains(published.repair()))) {
       return null;
     }
-    Run held = heldAfter(past, replayContext, kept, results);
-    while (held == null
-        && past.size() > 1
-        && cameAfterAStoppedRepair(replayContext, past.getLast())
-        && (past.getLast().run().isCancelled() || kept.hasGoneWrongSince(past.getLast()))) {
-      past = past.subList(0, past.size() - 1);
-      held = heldAfter(past, replayContext, kept, results);
-    }
-    return held;
-  }
-
-  /** Where those have not revised the action, only the repairs' numbers tell. */
-  private static boolean cameAfterAStoppedRepair(ReplayContext replayContext, Revision revision) {
-    List<Long> stopped = replayContext.setting.rulings().relapses().stopped();
-    List<Long> all = replayContext.stored.revisions().stream().map(Revision::repair).toList();
-    return Collections.disjoint(all, stopped)
-        ? stopped.stream().anyMatch(it -> it < revision.repair())
-        : !Collections.disjoint(all.subList(0, all.lastIndexOf(revision.repair())), stopped);
-  }
-
-  private static @Nullable Run heldAfter(
-      List<Revision> past, ReplayContext replayContext, KeptRun kept, Run results) {
     // One that was held when it was cancelled comes back as it was.
     Revision before =
         past.reversed().stream()
@@ -60,12 +34,13 @@ final class Relapse {
             .findFirst()
             .filter(Revision::isHeld)
             .orElseGet(() -> SideQuestions.plain(past.getLast()));
-    if ((isOrdered(replayContext, before) && !wasLastDoubtHeld(past))
+    List<Revision> all = replayContext.stored.revisions();
+    if ((isOrdered(replayContext, before) && !wasLastDoubtHeld(all))
         || had(results, past)
         || !kept.bringsBackAWrongValue(before)) {
       return null;
     }
-    return kept.withNotes(resultsOf(before, past), before);
+    return kept.withNotes(resultsOf(before, all), before);
   }
 
   /** The held results that somebody has kept, the latest first. Each is for the values of then. */
@@ -101,9 +76,8 @@ final class Relapse {
   /** An order about this very action is what brings the value back. */
   private static boolean isOrdered(ReplayContext replayContext, Revision before) {
     LogChange orders = replayContext.orders;
-    return before.repair() == replayContext.published.repair()
-        ? !orders.changesOnlyKeeps()
-        : !new LogChange(List.of(), before.verdicts(), orders.after()).changesOnlyKeeps();
+    return !orders.changesOnlyKeeps()
+        && !new LogChange(List.of(), before.verdicts(), orders.after()).changesOnlyKeeps();
   }
 
   /** An answer that fails, or is reopened, accepts no relapse. */

@@ -1,24 +1,33 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.control.Directive;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Run;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * The earlier repairs that matter to one repair's relapses, in one partition.
  *
  * @param revisited their held actions are judged again
  * @param accepted their held actions get their kept runs
- * @param stopped it takes them back, so what they published has put nothing right
+ * @param withheld no receiver may get their results yet
  */
-public record RelapseRulings(List<Long> revisited, List<Long> accepted, List<Long> stopped) {
+public record RelapseRulings(List<Long> revisited, List<Long> accepted, Set<Long> withheld) {
   public static RelapseRulings of(Directive.Brief brief) {
-    var all = new RelapseRulings(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    var all =
+        new RelapseRulings(
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new HashSet<>(Objects.requireNonNullElse(brief.withheld(), List.of())));
     for (Ruling ruling : Objects.requireNonNullElse(brief.onRepairs(), List.<Ruling>of())) {
       if (ruling instanceof Ruling.TakeBack back) {
-        all.stopped.add(back.repair());
+        all.withheld.add(back.repair()); // As release 0.6.0 stored them.
       } else if (ruling instanceof Ruling.Relapses held) {
         all.revisited.add(held.repair());
         if (held.accepted()) {
@@ -27,5 +36,39 @@ public record RelapseRulings(List<Long> revisited, List<Long> accepted, List<Lon
       }
     }
     return all;
+  }
+
+  /**
+   * The revisions whose results the action's receivers were allowed to get, oldest first. A
+   * withheld change holds up all that follow it, until one changes it back. If it has left the
+   * outside effects alone, another repair's change to those goes out.
+   */
+  List<Revision> released(Revised action) {
+    List<Revision> all = action.revisions();
+    var released = new ArrayList<Revision>();
+    Run allowed = action.action().run();
+    boolean waits = false;
+    boolean effectsWait = false;
+    for (int index = 0; index < all.size(); index++) {
+      Run run = all.get(index).run();
+      boolean isWithheld = withheld.contains(all.get(index).repair());
+      boolean changesEffects = !run.effects().equals(allowed.effects());
+      effectsWait = changesEffects && (effectsWait || isWithheld);
+      waits =
+          changesEffects
+              ? effectsWait
+              : (waits || isWithheld) && !Outcomes.results(run).equals(Outcomes.results(allowed));
+      if (!waits && (index == all.size() - 1 || !all.get(index + 1).replacesWithheld())) {
+        released.add(all.get(index));
+        allowed = run;
+      }
+    }
+    return released;
+  }
+
+  boolean withholdsLast(Revised action) {
+    return !withheld.isEmpty()
+        && !action.revisions().isEmpty()
+        && !released(action).contains(action.revisions().getLast());
   }
 }

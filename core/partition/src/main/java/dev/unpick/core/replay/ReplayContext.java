@@ -122,6 +122,13 @@ final class ReplayContext {
 
   Revision revision(Run run, @Nullable Doubt doubt, boolean wouldSucceed) {
     return new Revision(
-        setting.rulings().repair(), offered, orders.after(), run, doubt, wouldSucceed, trigger);
+        setting.rulings().repair(),
+        offered,
+        orders.after(),
+        run,
+        doubt,
+        wouldSucceed,
+        trigger,
+        setting.rulings().relapses().withholdsLast(stored));
   }
 }

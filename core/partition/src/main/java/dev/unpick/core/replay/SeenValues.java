@@ -83,11 +83,6 @@ final class SeenValues {
     return !Collections.disjoint(differences(one), differences(other));
   }
 
-  /** Whether one of these values was in one source, and is not in the other. */
-  boolean endsBetween(Source then, Source now) {
-    return !differences(then).containsAll(differences(now));
-  }
-
   private Set<Key> differences(Source other) {
     var keys = new LinkedHashSet<>(values.keySet());
     keys.removeIf(key -> current(key, other).equals(values.get(key)));

@@ -142,7 +142,8 @@ public record Directive(
    * @param changed the revocations that it adds or ends
    * @param patches those that it makes or ends. Null for none
    * @param redo null unless it also does earlier repairs again, whose rulings then come first
-   * @param onRepairs the take-backs, and the rulings on this partition's relapses. Null for none
+   * @param onRepairs the rulings on this partition's relapses. Null for none
+   * @param withheld the repairs whose results no receiver may get yet. Release 0.6.0 stored none
    */
   @JsonIgnoreProperties({
     "takenBack",
@@ -160,7 +161,8 @@ public record Directive(
       List<VerdictLog.Entry> verdicts,
       @Nullable List<Ruling> patches,
       @Nullable Redo redo,
-      @Nullable List<Ruling> onRepairs) {
+      @Nullable List<Ruling> onRepairs,
+      @Nullable List<Long> withheld) {
     public int first() {
       return from == null ? 0 : from;
     }
