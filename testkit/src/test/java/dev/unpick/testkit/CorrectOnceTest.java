@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.OutsideCount;
@@ -278,7 +279,19 @@ final class CorrectOnceTest {
 
     shop.answer(choice);
 
-    assertThat(shop.operator.summary(1).kept()).isEqualTo(kept);
+    Tally.Actions first = shop.operator.summary(1).actions();
+    assertThat(first.kept()).isEqualTo(kept);
+    assertThat(shop.operator.counts(1).actions()).isEqualTo(first);
+    for (long repair = 1; repair <= 2; repair++) {
+      Tally.Actions counts = shop.operator.summary(repair).actions();
+      assertThat(listed(repair, Status.KEPT)).isEqualTo(counts.kept()).isEqualTo(kept);
+      assertThat(listed(repair, Status.RE_EXECUTED)).isEqualTo(counts.reExecuted());
+    }
+  }
+
+  private long listed(long repair, Status status) {
+    var filter = new EffectFilter(null, null, status, null, false);
+    return Page.all(paging -> shop.operator.effects(repair, filter, paging)).size();
   }
 
   @Test

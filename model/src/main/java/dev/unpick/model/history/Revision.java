@@ -57,7 +57,10 @@ public record Revision(
     if (awaitsDecision()) {
       return Status.AWAITING_DECISION;
     }
-    return run.isCancelled() ? Status.UNDONE : Status.RE_EXECUTED;
+    if (run.isCancelled()) {
+      return Status.UNDONE;
+    }
+    return doubt == null ? Status.RE_EXECUTED : Status.KEPT;
   }
 
   /** Whether it only asks about a row that it brings back. Its run is then a real one. */

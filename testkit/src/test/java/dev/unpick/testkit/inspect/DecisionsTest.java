@@ -110,7 +110,7 @@ class DecisionsTest {
         paging -> inspector.effects(repair, EffectFilter.PUBLISHED, paging),
         each -> statuses.put(each.action().id(), each.status()));
     assertThat(ids.stream().map(statuses::get))
-        .containsExactly(Status.UNDONE, Status.RE_EXECUTED, Status.RE_EXECUTED, Status.RE_EXECUTED);
+        .containsExactly(Status.UNDONE, Status.RE_EXECUTED, Status.KEPT, Status.KEPT);
   }
 
   @Test

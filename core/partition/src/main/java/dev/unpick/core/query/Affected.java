@@ -105,10 +105,7 @@ final class Affected {
               if (touch != null
                   && touch.revision().awaitsDecision()
                   && !touch.resolution().awaitsDecision()) {
-                Status status = touch.resolution().status();
-                boolean isKept = status != Status.UNDONE && touch.resolution().doubt() != null;
-                items.add(
-                    new Query.Settled(touch.action().handler(), isKept ? Status.KEPT : status));
+                items.add(new Query.Settled(touch.action().handler(), touch.resolution().status()));
               }
             });
     return new Query.Settlements(items, next);
