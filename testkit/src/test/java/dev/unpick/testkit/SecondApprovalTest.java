@@ -125,6 +125,25 @@ class SecondApprovalTest {
   }
 
   @Test
+  void aPersonIsOneOperatorWithThePrefixAndWithout() {
+    bot(take, 4);
+    RepairView plan = apply("ann", unpick.plan("bot"));
+
+    assertThat(apply("person:ann", plan).state()).isEqualTo(PLANNED);
+    assertThat(apply("person:bob", plan).state()).isEqualTo(DONE);
+  }
+
+  @Test
+  void aRevocationOfAPersonsBareNameVoidsTheirApproval() {
+    bot(take, 4);
+    RepairView plan = apply("person:cy", unpick.plan("bot"));
+    unpick.plan("cy");
+
+    assertThat(apply("bob", plan).state()).isEqualTo(PLANNED);
+    assertThatThrownBy(() -> apply("person:cy", plan)).hasMessageContaining("cy is revoked");
+  }
+
+  @Test
   void decisionsAndTheirReopeningNeedTwoAsWell() {
     RepairView decided = give(undo(null, bot(take, 4)));
     assertThat(apply("ann", decided).state()).isEqualTo(PLANNED);

@@ -2,6 +2,7 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.ApprovalPolicy;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Claimed;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -23,7 +24,8 @@ record SecondApproval(
 
   /** The approval of somebody who has been revoked since does not count. */
   boolean isLacking(Repair repair) {
-    return covers(repair) && standing(repair).size() < 2;
+    return covers(repair)
+        && standing(repair).stream().map(Caller::operatorOf).distinct().count() < 2;
   }
 
   private boolean covers(Repair repair) {
@@ -168,6 +170,7 @@ record SecondApproval(
     return orders
         .filter(it -> it.command().equals(command))
         .map(RepairView.Order::principal)
+        .map(Caller::operatorOf)
         .distinct();
   }
 
