@@ -103,14 +103,28 @@ public final class Backup implements AutoCloseable {
         .values()
         .removeIf(it -> it.latestMicros() < Math.min(since, newest.restoredMicros()));
     Incarnation source = sole(all);
-    return plan(source, source.span().orElseThrow().latestMicros());
+    Cut latest = plan(source, source.span().orElseThrow().latestMicros());
+    requireReadableAfter(source, latest);
+    return latest;
+  }
+
+  private static void requireReadableAfter(Incarnation source, Cut latest) {
+    try {
+      source.heads().requireReadableAfter(latest.micros());
+    } catch (BackupException e) {
+      throw e.isPassing()
+          ? e
+          : new BackupException(
+              "%s, and may have had later writes. To do without them, add --commit-time --at %s"
+                  .formatted(e.getMessage(), latest.time()));
+    }
   }
 
   private void requireNoneAfter(Incarnation whole) {
     for (Incarnation later : incarnations().toList()) {
       if (later.restoredMicros() > whole.restoredMicros()
           && later.latest().isEmpty()
-          && !later.heads().isEmpty()) {
+          && !later.heads().read().isEmpty()) {
         throw new BackupException(
             "%s ran later, but some of its groups were never backed up. To go back to before it, add --incarnation %s"
                 .formatted(later.name(), whole.name()));

@@ -97,7 +97,7 @@ final class BaseUpload implements Runnable {
 
   /** The store may have been another, or have answered falsely, when this upload began. */
   private long storedThrough() {
-    long head = Incarnation.merge(target.heads()).getOrDefault(group.number(), before).through();
+    long head = target.progress().getOrDefault(group.number(), before).through();
     return target.bases(group.number()).stream().mapToLong(Base.Id::time).reduce(head, Math::max);
   }
 

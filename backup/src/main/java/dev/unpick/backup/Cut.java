@@ -135,7 +135,7 @@ public final class Cut {
   /** Reads every byte that a restore would, and returns how many that is. It writes nothing. */
   public long check() {
     var bytes = new LongAdder();
-    files().values().forEach(copy -> copy.accept(OutputStream.nullOutputStream()));
+    soundFiles().values().forEach(copy -> copy.accept(OutputStream.nullOutputStream()));
     inParallel(
         groups,
         group -> {
@@ -182,7 +182,7 @@ public final class Cut {
   /** Puts {@code layout.json} and {@code code/} into a folder. */
   public void restoreFiles(Path folder) {
     Path code = Folders.create(folder.resolve("code"));
-    files()
+    soundFiles()
         .forEach(
             (name, copy) ->
                 download(
@@ -212,6 +212,21 @@ public final class Cut {
           }
         });
     return built;
+  }
+
+  /** No node would put a damaged release back that it no longer keeps. */
+  private Map<String, Consumer<OutputStream>> soundFiles() {
+    Map<String, Consumer<OutputStream>> files = files();
+    files
+        .keySet()
+        .removeIf(
+            name ->
+                !deployed.files().contains(name)
+                    && groups.stream()
+                        .map(Group::source)
+                        .distinct()
+                        .noneMatch(it -> it.hasSoundFile(name)));
+    return files;
   }
 
   /** By name, what copies each file. */

@@ -3,6 +3,7 @@ package dev.unpick.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.model.Catalog;
 import java.util.ArrayDeque;
@@ -28,8 +29,12 @@ final class CutPlanner {
     CLUSTER,
     COORDINATOR,
     /** It needs to know only how far back the chunks go, and a node has no room to list them. */
-    UPKEEP
+    UPKEEP,
+    /** The same, and it reads the latest chunks back. */
+    AUDIT
   }
+
+  private static final long AUDITED_BYTES = 16 << 20;
 
   private final Incarnation source;
   private final long time;
@@ -55,6 +60,7 @@ final class CutPlanner {
 
   private @Nullable Deployed deployed;
   private long oldestLog;
+  private final AtomicLong auditableBytes = new AtomicLong(AUDITED_BYTES);
 
   /** An unreadable file matters only if something is then missing. */
   private volatile @Nullable BackupException unreadable;
@@ -72,8 +78,8 @@ final class CutPlanner {
     oldestLog = time;
     stragglers = purpose == Purpose.CLUSTER ? source.stragglersAt(time) : Map.of();
     parent = purpose == Purpose.CLUSTER && source.latest().isEmpty() ? planParent(source) : null;
-    List<Incarnation.Head> all = source.heads();
-    heads = purpose == Purpose.COORDINATOR ? Map.of() : Incarnation.merge(all);
+    List<Heads.Head> all = source.heads().read();
+    heads = purpose == Purpose.COORDINATOR ? Map.of() : Heads.merge(all);
     lineages = Lineages.at(source, all, time);
     lineages.keySet().removeAll(stragglers.keySet());
     leastGroups =
@@ -189,6 +195,9 @@ final class CutPlanner {
 
   private Optional<LogFile.Index> read(LogFile log) {
     try {
+      if (purpose == Purpose.AUDIT && log.indexOffset() > 0 && fitsAudit(log.indexOffset())) {
+        source.checkChunks(log);
+      }
       return Optional.of(source.indexOf(log));
     } catch (BackupException e) {
       // Those that were read ahead in vain are interrupted.
@@ -197,6 +206,10 @@ final class CutPlanner {
       }
       return Optional.empty();
     }
+  }
+
+  private boolean fitsAudit(long bytes) {
+    return auditableBytes.getAndUpdate(left -> left < bytes ? left : left - bytes) >= bytes;
   }
 
   private void take(LogFile log, LogFile.Index index) {
@@ -277,7 +290,7 @@ final class CutPlanner {
             && next.chunk().after() < linkedAfter) {
           linkedAfter = next.chunk().after();
           oldestLog = Math.min(oldestLog, next.file().time());
-          if (purpose != Purpose.UPKEEP) {
+          if (purpose == Purpose.CLUSTER || purpose == Purpose.COORDINATOR) {
             linked.addFirst(next);
           }
         }

@@ -1,5 +1,7 @@
 package dev.unpick.backup;
 
+import java.util.Optional;
+import java.util.stream.Stream;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
@@ -13,17 +15,22 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
-/** What describes a backup is a format number and JSON, in a zstd frame with its checksum. */
+/**
+ * What describes a backup is a format number and JSON, in a zstd frame with its checksum. A second
+ * text may follow, which earlier releases pass over.
+ */
 final class Documents {
   private static final int FORMAT = 1;
   private static final int FASTEST = 1;
 
   private Documents() {}
 
-  static byte[] encode(Record document) {
+  static byte[] encode(Record... documents) {
+    var content = new Encoder().number(FORMAT);
+    Stream.of(documents).map(Json::write).forEach(content::text);
     var bytes = new ByteArrayOutputStream();
     try (OutputStream frame = compressing(bytes)) {
-      frame.write(new Encoder().number(FORMAT).text(Json.write(document)).toBytes());
+      frame.write(content.toBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -31,7 +38,17 @@ final class Documents {
   }
 
   static <T> T decode(String key, byte[] frame, Class<T> type) {
-    return Json.read(new Decoder(expand(key, frame)).expectFormat("backup", FORMAT).text(), type);
+    return Json.read(open(key, frame).text(), type);
+  }
+
+  static <T> Optional<T> decodeSecond(String key, byte[] frame, Class<T> type) {
+    Decoder content = open(key, frame);
+    var _ = content.text();
+    return content.hasMore() ? Optional.of(Json.read(content.text(), type)) : Optional.empty();
+  }
+
+  private static Decoder open(String key, byte[] frame) {
+    return new Decoder(expand(key, frame)).expectFormat("backup", FORMAT);
   }
 
   /** Closing the result ends the frame, and closes the target. */
@@ -41,14 +58,19 @@ final class Documents {
   }
 
   static byte[] expand(String key, byte[] frame) {
+    var content = new ByteArrayOutputStream();
+    if (expand(key, frame, content) == 0) {
+      throw BackupException.damaged(key);
+    }
+    return content.toByteArray();
+  }
+
+  /** It takes any number of frames, and returns the size of their content. */
+  static long expand(String key, byte[] frames, OutputStream target) {
     try (var bytes =
         new ZstdInputStreamNoFinalizer(
-            new ByteArrayInputStream(frame), RecyclingBufferPool.INSTANCE)) {
-      byte[] content = bytes.readAllBytes();
-      if (content.length == 0) {
-        throw BackupException.damaged(key);
-      }
-      return content;
+            new ByteArrayInputStream(frames), RecyclingBufferPool.INSTANCE)) {
+      return bytes.transferTo(target);
     } catch (IOException _) {
       throw BackupException.damaged(key);
     }

@@ -116,9 +116,12 @@ final class GroupShipment {
 
   void shipped(Progress next) {
     shipped = next;
-    if (next.chain() == restorable.chain()) {
-      restorable = next;
-    }
+    restorable = restorableWith(next);
+  }
+
+  /** What can be restored once some progress is uploaded. */
+  Progress restorableWith(Progress next) {
+    return next.chain() == restorable.chain() ? next : restorable;
   }
 
   Progress restorable() {

@@ -33,7 +33,7 @@ import java.util.zip.CheckedOutputStream;
  * The objects of one life of a cluster. Each restore begins another, so histories never mix.
  *
  * <pre>
- * heads/NODE                        the latest progress of the groups that it has led
+ * heads/NODE                        a copy of the head in its last log; see {@link Heads}
  * nodes/NODE                        empty; it shows that a head is missing
  * clocks/TIME-LEAD-WATCH-NODE       empty; a {@link WallTimes.Note}
  * log/HOUR/TIME-OFFSET-BYTES-NODE   a {@link LogFile}
@@ -75,9 +75,6 @@ public final class Incarnation {
           "gaps", forms("#-#(-void)?"),
           "files", forms("#-[\\w-]+\\.(zip|json)"));
 
-  /** The time is that of the node's last log file. */
-  record Head(String node, long time, List<Progress> groups) {}
-
   /** The latest time that can be restored, and a group that has got no further. */
   public record Latest(long micros, int slowestGroup) {}
 
@@ -114,7 +111,15 @@ public final class Incarnation {
 
   /** Empty until every group has been uploaded once. */
   public Optional<Latest> latest() {
-    Map<Integer, Progress> groups = merge(heads());
+    return latestOf(progress());
+  }
+
+  /** It costs few requests, and may be an earlier time. */
+  public Optional<Latest> latestNoted() {
+    return latestOf(Heads.merge(heads().noted()));
+  }
+
+  private static Optional<Latest> latestOf(Map<Integer, Progress> groups) {
     return groups.values().stream()
         .min(Comparator.comparingLong(Progress::through))
         .filter(slowest -> slowest.through() > 0 && groups.containsKey(Catalog.COORDINATOR))
@@ -123,13 +128,13 @@ public final class Incarnation {
 
   /** By group. */
   public Map<Integer, CommitTime> lastCommits() {
-    return merge(heads()).values().stream()
+    return progress().values().stream()
         .collect(Collectors.toMap(Progress::group, it -> it.last().time()));
   }
 
   /** By group, the last progress of those whose backup ends before a time. */
   Map<Integer, Progress> stragglersAt(long micros) {
-    Map<Integer, Progress> groups = merge(heads());
+    Map<Integer, Progress> groups = progress();
     groups.values().removeIf(it -> it.through() >= micros);
     return groups;
   }
@@ -139,11 +144,12 @@ public final class Incarnation {
    * that kept up. A gap says only that its times may be lost.
    */
   Optional<Window> span() {
-    if (latest().isEmpty() && parent().flatMap(it -> sibling(it).span()).isEmpty()) {
+    Map<Integer, Progress> groups = progress();
+    if (latestOf(groups).isEmpty() && parent().flatMap(it -> sibling(it).span()).isEmpty()) {
       return Optional.empty();
     }
     var ends = new TreeSet<>(Set.of(0L));
-    merge(heads()).values().forEach(it -> ends.add(it.through()));
+    groups.values().forEach(it -> ends.add(it.through()));
     long last = requireNonNull(ends.ceiling(ends.last() - USUAL_LAG_MICROS));
     long first =
         list(key("gaps")).stream()
@@ -155,7 +161,7 @@ public final class Incarnation {
 
   /** The coordinator alone, as far as the backup has it. Empty unless that is after a time. */
   public Optional<Cut> coordinatorAfter(long micros) {
-    return Optional.ofNullable(merge(heads()).get(Catalog.COORDINATOR))
+    return Optional.ofNullable(progress().get(Catalog.COORDINATOR))
         .filter(last -> last.through() > micros)
         .map(last -> new CutPlanner(this, last.through(), CutPlanner.Purpose.COORDINATOR).plan());
   }
@@ -201,7 +207,7 @@ public final class Incarnation {
   }
 
   Optional<Parent> parent() {
-    return Optional.of(key("parent")).filter(store::exists).map(it -> read(it, Parent.class));
+    return BackupException.ifSound(() -> read(key("parent"), Parent.class));
   }
 
   Incarnation sibling(Parent parent) {
@@ -241,30 +247,23 @@ public final class Incarnation {
     return 0;
   }
 
-  List<Head> heads() {
+  Heads heads() {
+    return new Heads(this);
+  }
+
+  /** By group, how far it has been uploaded. */
+  Map<Integer, Progress> progress() {
+    return Heads.merge(heads().read());
+  }
+
+  List<String> nodes() {
     return Stream.concat(list(key("heads")).stream(), list(key("nodes")).stream())
         .distinct()
-        .gather(Gatherers.mapConcurrent(REQUESTS, this::head))
         .toList();
   }
 
-  /** One small object must not stand in the way of every restore, and the log says the same. */
-  private Head head(String node) {
-    try {
-      return read(key("heads", node), Head.class);
-    } catch (BackupException e) {
-      if (e.isPassing()) {
-        throw e;
-      }
-      return headFromLog(node);
-    }
-  }
-
-  Head headFromLog(String node) {
-    return logsOf(node)
-        .findFirst()
-        .map(log -> new Head(node, log.time(), indexOf(log).groups()))
-        .orElse(new Head(node, 0, List.of()));
+  Heads.Head head(String node) {
+    return read(key("heads", node), Heads.Head.class);
   }
 
   /** Newest first. */
@@ -276,18 +275,16 @@ public final class Incarnation {
     return store.exists(keyOf(log));
   }
 
-  static Map<Integer, Progress> merge(List<Head> heads) {
-    return heads.stream()
-        .flatMap(head -> head.groups().stream())
-        .collect(Collectors.toMap(Progress::group, it -> it, Progress::later, TreeMap::new));
-  }
-
-  void putHead(Head head) {
+  void putHead(Heads.Head head) {
     store.put(key("heads", head.node()), Documents.encode(head));
   }
 
   void putLog(LogFile log, Path file) {
     store.put(keyOf(log), file);
+  }
+
+  void deleteLog(LogFile log) {
+    store.delete(keyOf(log));
   }
 
   /** Those from a time on, oldest first. Each hour is listed only when the stream reaches it. */
@@ -306,6 +303,13 @@ public final class Incarnation {
         .filter(log -> log.time() < time);
   }
 
+  /** Each hour's, from the last hour back to that of a time. */
+  Stream<List<LogFile>> hoursBackTo(long time) {
+    return list(key("log")).reversed().stream()
+        .filter(hour -> number(hour, 0) >= time / HOUR_MICROS)
+        .map(this::logsIn);
+  }
+
   private List<LogFile> logsIn(String hour) {
     return list(key("log", hour)).stream()
         .map(log -> new LogFile(number(log, 0), number(log, 1), (int) number(log, 2), rest(log, 3)))
@@ -313,9 +317,21 @@ public final class Incarnation {
   }
 
   LogFile.Index indexOf(LogFile log) {
-    String key = keyOf(log);
-    return Documents.decode(
-        key, store.get(key, log.indexOffset(), log.indexBytes()), LogFile.Index.class);
+    return Documents.decode(keyOf(log), endOf(log), LogFile.Index.class);
+  }
+
+  Optional<Heads.Head> headIn(LogFile log) {
+    return Documents.decodeSecond(keyOf(log), endOf(log), Heads.Head.class);
+  }
+
+  private byte[] endOf(LogFile log) {
+    return store.get(keyOf(log), log.indexOffset(), log.indexBytes());
+  }
+
+  /** Throws if one is damaged. They must fit the heap. */
+  void checkChunks(LogFile log) {
+    byte[] chunks = store.get(keyOf(log), 0, Math.toIntExact(log.indexOffset()));
+    var _ = Documents.expand(keyOf(log), chunks, OutputStream.nullOutputStream());
   }
 
   /** One after the other, as {@link BatchCodec} writes them. */
@@ -370,22 +386,25 @@ public final class Incarnation {
 
   /** Reads a layout or a release back. */
   boolean hasSoundFile(String fileName) {
-    Long checksum = files().get(fileName);
-    try {
-      if (checksum != null) {
-        copyFile(fileName, checksum, OutputStream.nullOutputStream());
-      }
-      return checksum != null;
-    } catch (BackupException e) {
-      if (e.isPassing()) {
-        throw e;
-      }
-      return false;
-    }
+    return BackupException.ifSound(
+            () -> {
+              Long checksum = files().get(fileName);
+              if (checksum != null) {
+                copyFile(fileName, checksum, OutputStream.nullOutputStream());
+              }
+              return checksum != null;
+            })
+        .orElse(false);
   }
 
+  /** It takes the place of the one that {@link #files} has. */
   void putFile(String fileName, Path file) {
-    store.put(key("files", Integer.toUnsignedLong(Folders.crc32c(file)) + "-" + fileName), file);
+    Long former = files().get(fileName);
+    long checksum = Integer.toUnsignedLong(Folders.crc32c(file));
+    store.put(key("files", checksum + "-" + fileName), file);
+    if (former != null && former != checksum) {
+      store.delete(key("files", former + "-" + fileName));
+    }
   }
 
   void copyFile(String fileName, long checksum, OutputStream target) {

@@ -20,7 +20,7 @@ final class Lineages {
   private Lineages() {}
 
   /** By group, the latest that it was in at a time. */
-  static Map<Integer, Long> at(Incarnation source, List<Incarnation.Head> heads, long time) {
+  static Map<Integer, Long> at(Incarnation source, List<Heads.Head> heads, long time) {
     List<Progress> last = heads.stream().flatMap(it -> it.groups().stream()).toList();
     Stream<LogFile> logs =
         last.stream().allMatch(it -> it.lineage() == 0)
@@ -35,7 +35,7 @@ final class Lineages {
   }
 
   private static Stream<LogFile> nextOfEachNode(
-      Incarnation source, List<Incarnation.Head> heads, long time) {
+      Incarnation source, List<Heads.Head> heads, long time) {
     var ends = new HashMap<String, Long>();
     heads.forEach(it -> ends.put(it.node(), it.time()));
     return source
@@ -47,13 +47,6 @@ final class Lineages {
 
   /** A damaged file after a time must not stand in the way of its restore. */
   private static List<Progress> read(Incarnation source, LogFile log) {
-    try {
-      return source.indexOf(log).groups();
-    } catch (BackupException e) {
-      if (e.isPassing()) {
-        throw e;
-      }
-      return List.of();
-    }
+    return BackupException.ifSound(() -> source.indexOf(log).groups()).orElse(List.of());
   }
 }

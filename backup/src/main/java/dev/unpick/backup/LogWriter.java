@@ -72,12 +72,11 @@ final class LogWriter implements AutoCloseable {
     return hasLeftSome;
   }
 
-  LogFile finish(long time, String node, Deployed deployed, List<Progress> groups)
-      throws IOException {
-    byte[] index = Documents.encode(new LogFile.Index(deployed, groups, chunks));
+  LogFile finish(Heads.Head head, Deployed deployed, List<Progress> groups) throws IOException {
+    byte[] index = Documents.encode(new LogFile.Index(deployed, groups, chunks), head);
     file.write(index);
     file.flush();
-    return new LogFile(time, offset, index.length, node);
+    return new LogFile(head.time(), offset, index.length, head.node());
   }
 
   @Override

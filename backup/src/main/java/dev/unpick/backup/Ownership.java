@@ -1,5 +1,7 @@
 package dev.unpick.backup;
 
+import dev.unpick.storage.file.Folders;
+import java.util.Optional;
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.backup.objects.ObjectStore;
 import dev.unpick.model.Catalog;
@@ -14,53 +16,52 @@ import java.util.OptionalLong;
 record Ownership(ObjectStore store, Backup backup) {
   private static final String KEY = "owner";
 
-  /** An empty object for each cluster that has found the place without an owner. */
+  /** An empty object, {@code ORIGIN-NAME}, for each claim that has not been withdrawn. */
   private static final String CLAIMANTS = "claimants";
 
   record Owner(long origin) {}
 
   /** Returns whether the place is this cluster's, having claimed it if it was nobody's. */
   boolean claim(long origin) {
-    OptionalLong owner = read();
+    Optional<Owner> owner = read();
     if (owner.isPresent()) {
-      return owner.getAsLong() == origin;
+      return owner.get().origin == origin;
     }
     // Release 0.5.0 made no claim, and one can be lost.
     List<Long> uploaders =
         backup
             .incarnations()
-            .map(it -> Incarnation.merge(it.heads()).get(Catalog.COORDINATOR))
+            .map(it -> it.progress().get(Catalog.COORDINATOR))
             .filter(Objects::nonNull)
             .map(it -> it.last().time().origin())
             .filter(it -> it != 0)
             .toList();
-    if (!uploaders.isEmpty() && !uploaders.contains(origin)) {
-      return false;
+    boolean isOwn = uploaders.isEmpty() ? isSoleClaimant(origin) : uploaders.contains(origin);
+    if (isOwn) {
+      store.put(KEY, Documents.encode(new Owner(origin)));
     }
-    byte[] claim = Documents.encode(new Owner(origin));
-    String own = Long.toString(origin);
-    store.put(CLAIMANTS + "/" + own, new byte[0]);
-    store.putIfAbsent(KEY, claim);
-    // The store has no conditional put, or the claim is damaged. Of two that get here at once, at
-    // most one finds itself alone.
-    if (read().isEmpty()
-        && (!uploaders.isEmpty()
-            || store.list(CLAIMANTS).stream()
-                .filter(it -> it.matches("\\d+"))
-                .allMatch(own::equals))) {
-      store.put(KEY, claim);
-    }
-    return read().equals(OptionalLong.of(origin));
+    return isOwn;
   }
 
-  private OptionalLong read() {
-    try {
-      return OptionalLong.of(Documents.decode(KEY, store.get(KEY), Owner.class).origin);
-    } catch (BackupException e) {
-      if (e.isPassing()) {
-        throw e;
-      }
-      return OptionalLong.empty();
+  /**
+   * Of two that get here at once, at most one finds itself alone. It needs no conditional put,
+   * which a store may ignore. Whoever is not alone withdraws, and tries again in its next round.
+   */
+  private boolean isSoleClaimant(long origin) {
+    String claim = CLAIMANTS + "/" + origin + "-" + Folders.uniqueName("");
+    store.put(claim, new byte[0]);
+    boolean isAlone =
+        store.list(CLAIMANTS).stream()
+            .map(it -> it.split("-", 2)[0])
+            .filter(it -> it.matches("\\d+"))
+            .allMatch(Long.toString(origin)::equals);
+    if (!isAlone) {
+      store.delete(claim);
     }
+    return isAlone;
+  }
+
+  private Optional<Owner> read() {
+    return BackupException.ifSound(() -> Documents.decode(KEY, store.get(KEY), Owner.class));
   }
 }

@@ -2,6 +2,8 @@ package dev.unpick.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.unpick.storage.file.Folders;
+import java.util.stream.Stream;
 import dev.unpick.model.Catalog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -119,7 +121,7 @@ public final class Shipper {
       goBackWithStore(lastLog);
     }
     if (lastLog == null) {
-      long found = target.headFromLog(node).time();
+      long found = timeOfFirst(target.logsOf(node));
       if (found != foundLogTime && !shipments.isEmpty()) {
         forget();
       }
@@ -146,7 +148,13 @@ public final class Shipper {
     }
     clocks.sendTo(target);
     uploadFiles(deployed, files);
-    Path path = scratch.resolve("log");
+    return uploadLog(ends, deployed);
+  }
+
+  /** Returns whether there is more at once. */
+  private boolean uploadLog(Map<LedGroup, CompletableFuture<LedGroup.End>> ends, Deployed deployed)
+      throws IOException {
+    Path path = scratch.resolve(Folders.uniqueName(""));
     try (var file = new LogWriter(path)) {
       var written = new LinkedHashMap<GroupShipment, Progress>();
       for (var end : ends.entrySet()) {
@@ -155,25 +163,32 @@ public final class Shipper {
             .write(file, end.getValue().join(), basesNeededFrom)
             .ifPresent(it -> written.put(shipment, it));
       }
-      if (!written.isEmpty()) {
-        lastTime =
-            written.values().stream().mapToLong(Progress::through).reduce(lastTime + 1, Math::max);
-        LogFile log = file.finish(lastTime, node, deployed, List.copyOf(written.values()));
-        file.reused.forEach(target::addVoid);
-        if (!isEnrolled && parent != null) {
-          target.putParent(parent);
-        }
-        target.putLog(log, path);
-        if (!followsLast(log)) {
-          return false; // As after a put that failed. The next round goes back with the store.
-        }
-        lastLog = log;
-        written.forEach(this::advance);
-        target.putHead(new Incarnation.Head(node, lastTime, List.copyOf(head.values())));
-        if (!isEnrolled) {
-          target.enrol(node);
-          isEnrolled = true;
-        }
+      if (written.isEmpty()) {
+        return file.hasLeftSome();
+      }
+      lastTime =
+          written.values().stream().mapToLong(Progress::through).reduce(lastTime + 1, Math::max);
+      var groups = new TreeMap<>(head);
+      written.forEach((shipment, next) -> groups.put(next.group(), shipment.restorableWith(next)));
+      var next = new Heads.Head(node, lastTime, List.copyOf(groups.values()));
+      LogFile log = file.finish(next, deployed, List.copyOf(written.values()));
+      file.reused.forEach(target::addVoid);
+      written.forEach(this::markBeginning);
+      if (!isEnrolled && parent != null) {
+        target.putParent(parent);
+      }
+      target.putLog(log, path);
+      if (!followsLast(log)) {
+        target.deleteLog(log);
+        return false; // As after a put that failed. The next round goes back with the store.
+      }
+      lastLog = log;
+      written.forEach(GroupShipment::shipped);
+      head.putAll(groups);
+      target.putHead(next);
+      if (!isEnrolled) {
+        target.enrol(node);
+        isEnrolled = true;
       }
       return file.hasLeftSome();
     } finally {
@@ -186,17 +201,20 @@ public final class Shipper {
     if (lastLog != null) {
       return target.has(lastLog);
     }
-    Optional<LogFile> before = target.logsOf(node).filter(it -> !it.equals(log)).findFirst();
-    return before.map(LogFile::time).orElse(0L) == foundLogTime;
+    return timeOfFirst(target.logsOf(node).filter(it -> !it.equals(log))) == foundLogTime;
+  }
+
+  private static long timeOfFirst(Stream<LogFile> logs) {
+    return logs.mapToLong(LogFile::time).findFirst().orElse(0);
   }
 
   /** The store has lost a file, gone back, or been replaced, as when a share is mounted. */
   private void goBackWithStore(LogFile missed) {
-    Incarnation.Head stored = target.headFromLog(node);
+    Heads.Head stored = target.heads().fromLog(node);
     if (stored.time() == missed.time()) {
       return; // That answer was false.
     }
-    if (target.heads().stream()
+    if (target.heads().noted().stream()
         .anyMatch(it -> it.node().equals(node) && it.time() > stored.time())) {
       target.putHead(stored);
     }
@@ -237,12 +255,10 @@ public final class Shipper {
     retain(Set.of());
   }
 
-  private void advance(GroupShipment shipment, Progress next) {
+  private void markBeginning(GroupShipment shipment, Progress next) {
     if (next.group() == Catalog.COORDINATOR && shipment.restorable().through() == 0) {
       target.addGap(0, next.last().time().origin());
     }
-    shipment.shipped(next);
-    head.put(next.group(), shipment.restorable());
   }
 
   private void retain(Set<LedGroup> led) {
@@ -261,15 +277,15 @@ public final class Shipper {
 
   private void takeOver(List<? extends LedGroup> led, int groups) {
     knownGroups = groups;
-    List<Incarnation.Head> heads = target.heads();
-    Map<Integer, Progress> found = Incarnation.merge(heads);
-    lastTime = heads.stream().mapToLong(Incarnation.Head::time).reduce(lastTime, Math::max);
+    List<Heads.Head> heads = target.heads().read();
+    Map<Integer, Progress> found = Heads.merge(heads);
+    lastTime = heads.stream().mapToLong(Heads.Head::time).reduce(lastTime, Math::max);
     lastAnnounced =
         found.containsKey(Catalog.COORDINATOR)
             ? Collections.max(found.keySet())
             : Integer.MAX_VALUE;
     head.clear();
-    head.putAll(Incarnation.merge(heads.stream().filter(it -> it.node().equals(node)).toList()));
+    head.putAll(Heads.merge(heads.stream().filter(it -> it.node().equals(node)).toList()));
     head.values().removeIf(own -> own.through() < requireNonNull(found.get(own.group())).through());
     for (LedGroup group : led) {
       Progress last = found.getOrDefault(group.number(), Progress.empty(group.number(), 0));
@@ -293,10 +309,11 @@ public final class Shipper {
     soundFiles.removeIf(new Scrub(target, filesChecked, lastTime)::isDue);
     filesChecked = lastTime;
     for (String name : deployed.files()) {
-      if (!soundFiles.contains(name) && !target.hasSoundFile(name)) {
-        target.putFile(name, files.apply(name));
+      if (soundFiles.contains(name) || target.hasSoundFile(name)) {
+        soundFiles.add(name);
+      } else {
+        target.putFile(name, files.apply(name)); // The next round reads it back.
       }
-      soundFiles.add(name);
     }
   }
 }

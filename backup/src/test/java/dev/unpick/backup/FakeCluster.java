@@ -149,6 +149,14 @@ final class FakeCluster implements AutoCloseable {
     }
   }
 
+  /** Each group writes, and the backup gets everything. Returns the last commit time. */
+  long work() throws IOException {
+    pass(Duration.ofSeconds(2));
+    long last = groups.stream().mapToLong(group -> group.write(10)).max().orElseThrow();
+    shipAll();
+    return last;
+  }
+
   Path newFolder() {
     return Folders.create(folder.resolve(Folders.uniqueName("")));
   }

@@ -34,7 +34,7 @@ class RemountTest {
     var store = new WatchedStore(folder.resolve(step + "/backup"));
     Path share = store.root.resolveSibling("share");
     try (var cluster = new FakeCluster(share.resolveSibling("cluster"), store, Incarnation.FIRST)) {
-      work(cluster);
+      cluster.work();
       if (logsAreCut) {
         cluster.groups.forEach(FakeCluster.Group::dropLog);
       }
@@ -49,12 +49,12 @@ class RemountTest {
             }
             return false;
           };
-      work(cluster);
-      work(cluster);
+      cluster.work();
+      cluster.work();
       if (steps.get() < step) {
         return false;
       }
-      long last = work(cluster);
+      long last = cluster.work();
 
       softly
           .assertThatCode(
@@ -71,12 +71,5 @@ class RemountTest {
 
   private static void rename(Path from, Path to) {
     assertThat(from.toFile().renameTo(to.toFile())).isTrue();
-  }
-
-  private static long work(FakeCluster any) throws IOException {
-    any.pass(Duration.ofSeconds(2));
-    long last = any.groups.stream().mapToLong(group -> group.write(10)).max().orElseThrow();
-    any.shipAll();
-    return last;
   }
 }

@@ -33,7 +33,7 @@ class UntrustedPlaceTest {
   void start() throws IOException {
     store = new WatchedStore(folder.resolve("backup"));
     cluster = new FakeCluster(folder.resolve("cluster"), store, Incarnation.FIRST);
-    early = work(cluster);
+    early = cluster.work();
   }
 
   @AfterEach
@@ -49,14 +49,14 @@ class UntrustedPlaceTest {
       other.lineage = 1;
       for (int withoutClaim = 0; withoutClaim < 2; withoutClaim++) {
         List<Path> before = store.files();
-        work(other);
+        other.work();
 
         assertThat(store.files()).isEqualTo(before);
         assertThat(other.ship(1)).get().asString().contains("another cluster");
         store.delete("owner");
       }
     }
-    assertLatestHas(work(cluster));
+    assertLatestHas(cluster.work());
   }
 
   @Test
@@ -67,10 +67,9 @@ class UntrustedPlaceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void noTwoWinAClaim_thoughTheStoreHasNoConditionalPut(int step) {
+  @ValueSource(ints = {1, 2, 3, 4})
+  void oneOfTwoWinsAClaim(int step) {
     var place = new WatchedStore(folder.resolve("empty"));
-    place.hasConditionalPut = false;
     var winners = new ArrayList<Long>();
     var steps = new AtomicInteger();
     try (var empty = new Backup(place)) {
@@ -86,46 +85,46 @@ class UntrustedPlaceTest {
       }
     }
 
-    assertThat(winners).hasSizeLessThan(2);
+    assertThat(winners).hasSize(1);
   }
 
   @Test
   void whatWentToAnEmptyMountPointIsUploadedAgain() throws IOException {
     Path share = Files.move(store.root, folder.resolve("share"));
     Folders.create(store.root);
-    long unmounted = work(cluster);
+    long unmounted = cluster.work();
     Folders.delete(store.root);
     Files.move(share, store.root);
 
-    assertLatestHas(work(cluster));
+    assertLatestHas(cluster.work());
     assertRestores(unmounted);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void oneFalseAnswerLosesNoTime(int request) throws IOException {
-    work(cluster);
+    cluster.work();
     cluster.groups.forEach(FakeCluster.Group::dropLog);
     var asked = new AtomicInteger();
     store.denies = () -> asked.incrementAndGet() == request;
 
-    assertLatestHas(work(cluster));
+    assertLatestHas(cluster.work());
     assertRestores(early);
   }
 
   @Test
   void aLostLogIsNoticed_unlisted_andMended() throws IOException {
     List<Path> before = store.files();
-    long lost = work(cluster);
+    long lost = cluster.work();
     List<Path> holes = store.files().stream().filter(it -> !before.contains(it)).toList();
-    work(cluster);
+    cluster.work();
     holes.forEach(Folders::delete);
 
     cluster.audit.run();
     assertThat(cluster.audit.problem()).get().asString().contains("incomplete");
     assertThat(cluster.audit.sound(cluster.incarnation.windows()))
         .noneMatch(it -> it.contains(lost));
-    long last = work(cluster);
+    long last = cluster.work();
     cluster.audit.run();
 
     assertThat(cluster.audit.problem()).isEmpty();
@@ -138,19 +137,19 @@ class UntrustedPlaceTest {
   @Test
   void aLostLogOfTheOldestHourCostsNoEarlierTime_andNoneOnceItIsBack() throws IOException {
     List<Path> before = store.files();
-    long lost = work(cluster);
+    long lost = cluster.work();
     var holes = new HashMap<Path, byte[]>();
     for (Path file : store.files().stream().filter(it -> !before.contains(it)).toList()) {
       holes.put(file, Files.readAllBytes(file));
     }
-    work(cluster);
+    cluster.work();
     holes.keySet().forEach(Folders::delete);
     cluster.runForHours(1);
-    work(cluster);
-    work(cluster);
+    cluster.work();
+    cluster.work();
     for (int hour = 0; hour < 4; hour++) {
       cluster.audit.run();
-      work(cluster);
+      cluster.work();
       cluster.runForHours(1);
     }
 
@@ -167,8 +166,8 @@ class UntrustedPlaceTest {
   @Test
   void aChainThatAnotherOverlapsIsAuditedToo() throws IOException {
     cluster.runForHours(1);
-    work(cluster);
-    long spoiled = work(cluster);
+    cluster.work();
+    long spoiled = cluster.work();
     List<Path> oldBase =
         store.files().stream()
             .filter(it -> it.toString().matches(".*/stores/1/.*CURRENT"))
@@ -176,10 +175,10 @@ class UntrustedPlaceTest {
     cluster.lineage = cluster.now / 1000 + 1;
     cluster.groups.getLast().elect(1);
     cluster.shipAll();
-    work(cluster);
+    cluster.work();
     oldBase.forEach(Folders::delete);
     cluster.runForHours(1);
-    work(cluster);
+    cluster.work();
 
     IntStream.range(0, 10).forEach(_ -> cluster.audit.run());
 
@@ -229,7 +228,7 @@ class UntrustedPlaceTest {
   @Test
   void aGapAtTheBeginningIsTriedLikeAnyOther() throws IOException {
     long first = cluster.incarnation.windows().getFirst().earliestMicros();
-    cluster.incarnation.addGap(first - 1, work(cluster));
+    cluster.incarnation.addGap(first - 1, cluster.work());
 
     assertRestores(early);
   }
@@ -237,9 +236,9 @@ class UntrustedPlaceTest {
   @Test
   void aMissingHeadCostsNoTime() throws IOException {
     cluster.groups.forEach(group -> group.elect(1));
-    work(cluster);
+    cluster.work();
     cluster.groups.forEach(group -> group.elect(0));
-    long last = work(cluster);
+    long last = cluster.work();
     store.delete("first/heads/a");
 
     assertLatestHas(last);
@@ -248,7 +247,7 @@ class UntrustedPlaceTest {
   @Test
   void strangersFilesAreLeftAlone() throws IOException {
     cluster.runForHours(2);
-    work(cluster);
+    cluster.work();
     try (Stream<Path> all = Files.walk(store.root)) {
       for (Path each : all.filter(Files::isDirectory).toList()) {
         Files.writeString(each.resolve(".DS_Store"), "x");
@@ -257,7 +256,7 @@ class UntrustedPlaceTest {
     }
     cluster.restart(0);
     cluster.runForHours(2);
-    long last = work(cluster);
+    long last = cluster.work();
     cluster.backup.prune(cluster.incarnation, Duration.ZERO);
 
     assertLatestHas(last);
@@ -266,19 +265,19 @@ class UntrustedPlaceTest {
   @Test
   void aClockThatJumpsPrunesNothing_andLaterTimesKeepTheirMeaning() throws IOException {
     cluster.restartWithClock(0, Duration.ofDays(29));
-    work(cluster);
+    cluster.work();
     cluster.backup.prune(cluster.incarnation, Duration.ofDays(7));
     assertRestores(early);
 
     cluster.restartWithClock(0, Duration.ZERO);
-    work(cluster);
+    cluster.work();
     assertWallTimePartsTwoWrites();
   }
 
   @Test
   void oneFastClockMovesNoRestoreIntoThePast() throws IOException {
     cluster.restartWithClock(0, Duration.ofMinutes(2));
-    work(cluster);
+    cluster.work();
 
     assertWallTimePartsTwoWrites();
   }
@@ -286,9 +285,9 @@ class UntrustedPlaceTest {
   @Test
   void aDrillNeverPrunesTheClusterThatRanOn() throws IOException {
     String name = Incarnation.restoredAt(cluster.now / 1000);
-    work(cluster);
+    cluster.work();
     try (var drill = new FakeCluster(folder.resolve("drill"), store, name)) {
-      work(drill);
+      drill.work();
       drill.runForHours(3);
       drill.backup.prune(drill.incarnation, Duration.ofHours(1));
     }
@@ -303,17 +302,17 @@ class UntrustedPlaceTest {
     cluster.shipAll();
     cluster.restartAllWithClocks(Duration.ZERO);
 
-    assertLatestHas(work(cluster));
+    assertLatestHas(cluster.work());
     assertWallTimePartsTwoWrites();
   }
 
   @Test
   void aSlowStartHidesNoEarlierTime() throws IOException {
     long wall = cluster.now + 1_000_000;
-    long later = work(cluster);
+    long later = cluster.work();
     for (Duration error : List.of(Duration.ofDays(-1), Duration.ZERO)) {
       cluster.restartAllWithClocks(error);
-      work(cluster);
+      cluster.work();
     }
 
     assertThat(cluster.backup.cutByWall(null, Window.instant(wall)).micros())
@@ -324,10 +323,10 @@ class UntrustedPlaceTest {
   void oneSlowClockOfTwoBringsNoLaterWriteIn() throws IOException {
     cluster.pass(Duration.ofMinutes(1));
     cluster.restartWithClock(1, Duration.ofSeconds(-30));
-    long wanted = work(cluster);
+    long wanted = cluster.work();
     long wall = cluster.now + 1_000_000;
     for (int later = 0; later < 30; later++) {
-      work(cluster);
+      cluster.work();
     }
 
     assertThat(cluster.backup.cutByWall(null, Window.instant(wall)).micros())
@@ -342,10 +341,10 @@ class UntrustedPlaceTest {
             new WatchedStore(folder.resolve("place")),
             Incarnation.FIRST)) {
       other.restartWithClock(1, Duration.ofSeconds(-10));
-      work(other);
+      other.work();
       Instant wall = Window.instant(other.now + 1_000_000);
       for (int later = 0; later < 15; later++) {
-        work(other);
+        other.work();
       }
 
       assertThatThrownBy(() -> other.backup.cutByWall(null, wall))
@@ -364,7 +363,7 @@ class UntrustedPlaceTest {
     long wall = cluster.now + 1_000_000;
     cluster.pass(Duration.ofSeconds(20));
     Files.move(away, store.root);
-    long unwanted = work(cluster);
+    long unwanted = cluster.work();
 
     assertThat(cluster.backup.cutByWall(null, Window.instant(wall)).micros())
         .isBetween(wanted, unwanted - 2);
@@ -381,7 +380,7 @@ class UntrustedPlaceTest {
     Folders.delete(store.root);
     Files.move(share, store.root);
 
-    assertLatestHas(work(cluster));
+    assertLatestHas(cluster.work());
     assertRestores(early);
   }
 
@@ -400,7 +399,7 @@ class UntrustedPlaceTest {
   void aServiceThatTheCoordinatorsNodeLacksIsKeptAndRestored() throws IOException {
     cluster.unknown[0] = 1;
     cluster.addGroup().elect(1);
-    long write = work(cluster);
+    long write = cluster.work();
 
     assertLatestHas(write);
     assertRestores(early);
@@ -415,7 +414,7 @@ class UntrustedPlaceTest {
   @Test
   void alsoIfItsLeaderLeadsNothingElse_andItIsMissedUntilItHasUploaded() throws IOException {
     cluster.groups.getLast().elect(0);
-    work(cluster);
+    cluster.work();
     cluster.unknown[0] = 1;
     FakeCluster.Group added = cluster.new Group(2);
     cluster.groups.add(added);
@@ -432,7 +431,7 @@ class UntrustedPlaceTest {
   @Test
   void norDoesTheCoordinator() throws IOException {
     cluster.runForHours(2);
-    work(cluster);
+    cluster.work();
     cluster.pass(Duration.ofHours(2));
     long write = cluster.groups.getLast().write(10);
     cluster.ship(1);
@@ -445,28 +444,28 @@ class UntrustedPlaceTest {
   @Test
   void theTimesOfARottenSnapshotAreNoLongerListed() throws IOException {
     cluster.runForHours(1);
-    work(cluster);
-    long rotten = work(cluster);
+    cluster.work();
+    long rotten = cluster.work();
     for (Path file : store.files()) {
       if (file.toString().contains("/stores/1/")) {
         Files.writeString(file, "rot");
       }
     }
     cluster.runForHours(1);
-    work(cluster);
+    cluster.work();
 
-    assertLatestHas(work(cluster));
+    assertLatestHas(cluster.work());
     assertThat(cluster.incarnation.windows())
         .noneMatch(it -> it.contains(rotten))
         .anyMatch(it -> it.contains(early));
   }
 
   private void assertWallTimePartsTwoWrites() throws IOException {
-    long wanted = work(cluster);
+    long wanted = cluster.work();
     long wall = cluster.now + 1_000_000;
     cluster.pass(Duration.ofSeconds(2));
     cluster.shipAll();
-    long unwanted = work(cluster);
+    long unwanted = cluster.work();
 
     assertThat(cluster.backup.cutByWall(null, Window.instant(wall)).micros())
         .isBetween(wanted, unwanted - 2);
@@ -480,13 +479,5 @@ class UntrustedPlaceTest {
 
   private void assertRestores(long micros) {
     cluster.assertRestores(cluster.backup.cutAt(Window.instant(micros)));
-  }
-
-  /** Returns the commit time of the last write. */
-  private static long work(FakeCluster any) throws IOException {
-    any.pass(Duration.ofSeconds(2));
-    long last = any.groups.stream().mapToLong(group -> group.write(10)).max().orElseThrow();
-    any.shipAll();
-    return last;
   }
 }

@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A folder that counts what is put into it, and fails when it is told to. */
@@ -27,7 +29,10 @@ final class WatchedStore implements ObjectStore {
   /** An object that is never denied, and whose requests do not count. */
   volatile String spared = "";
 
-  boolean hasConditionalPut = true;
+  /** The keys whose uploads seem to fail, and arrive with {@link #deliverLate}. */
+  Predicate<String> delays = _ -> false;
+
+  private final List<Runnable> late = new ArrayList<>();
 
   private final ObjectStore folder;
 
@@ -40,6 +45,12 @@ final class WatchedStore implements ObjectStore {
     try (Stream<Path> all = Files.walk(root)) {
       return all.filter(Files::isRegularFile).sorted().toList();
     }
+  }
+
+  /** Returns whether there were any. */
+  boolean deliverLate() {
+    late.forEach(Runnable::run);
+    return !late.isEmpty();
   }
 
   private boolean isDenied(String key) {
@@ -57,17 +68,16 @@ final class WatchedStore implements ObjectStore {
 
   @Override
   public void put(String key, byte[] bytes) {
+    if (delays.test(key)) {
+      late.add(() -> folder.put(key, bytes));
+      throw new BackupException("It is slow", new IOException());
+    }
     change(key, bytes.length, () -> folder.put(key, bytes));
   }
 
   @Override
   public void put(String key, Path file) {
-    change(key, Folders.size(file), () -> folder.put(key, file));
-  }
-
-  @Override
-  public void putIfAbsent(String key, byte[] bytes) {
-    change(key, bytes.length, hasConditionalPut ? () -> folder.putIfAbsent(key, bytes) : () -> {});
+    put(key, Folders.get(file, () -> Files.readAllBytes(file)));
   }
 
   @Override

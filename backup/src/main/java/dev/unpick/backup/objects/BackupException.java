@@ -1,5 +1,7 @@
 package dev.unpick.backup.objects;
 
+import java.util.Optional;
+import java.util.function.Supplier;
 /** A backup cannot be reached, or does not hold what is asked for. The message is for operators. */
 public final class BackupException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -15,6 +17,18 @@ public final class BackupException extends RuntimeException {
   /** Whether the store failed to answer, as opposed to lacking something or holding it damaged. */
   public boolean isPassing() {
     return getCause() != null;
+  }
+
+  /** Empty if what is read is missing or damaged. A store that does not answer still throws. */
+  public static <T> Optional<T> ifSound(Supplier<T> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (BackupException e) {
+      if (e.isPassing()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   public static BackupException missing(String key) {

@@ -38,22 +38,6 @@ record FolderStore(Path root) implements ObjectStore {
     publish(key, draft, () -> Files.copy(file, draft));
   }
 
-  /** Not every shared file system has links, and a rename replaces. */
-  @Override
-  public void putIfAbsent(String key, byte[] bytes) {
-    attempt(
-        key,
-        () -> {
-          try {
-            Folders.sync(Files.write(root.resolve(key), bytes, StandardOpenOption.CREATE_NEW));
-            Folders.sync(root);
-            return true;
-          } catch (FileAlreadyExistsException _) {
-            return false;
-          }
-        });
-  }
-
   private Path newDraft() {
     return root.resolve(DRAFTS).resolve(Folders.uniqueName(""));
   }

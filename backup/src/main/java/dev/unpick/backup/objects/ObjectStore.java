@@ -23,15 +23,10 @@ public interface ObjectStore extends AutoCloseable {
         : new FolderStore(Path.of(url));
   }
 
+  /** One that has failed may still arrive, also after later ones. It is then of these bytes. */
   void put(String key, byte[] bytes);
 
   void put(String key, Path file);
-
-  /**
-   * Leaves an object that exists as it is. A reader may find a new one still empty. A store that
-   * cannot do this in one step does nothing.
-   */
-  void putIfAbsent(String key, byte[] bytes);
 
   boolean exists(String key);
 

@@ -1,5 +1,11 @@
 package dev.unpick.backup.objects;
 
+import java.io.ByteArrayInputStream;
+import java.util.function.BiFunction;
+import org.apache.commons.io.input.BoundedInputStream;
+import software.amazon.awssdk.core.exception.NonRetryableException;
+import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.utils.Md5Utils;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -48,8 +54,6 @@ final class S3Store implements ObjectStore {
   /** A socket has no time limit for writes. */
   private static final Duration ATTEMPT_LIMIT = Duration.ofMinutes(2);
 
-  private static final int PRECONDITION_FAILED = 412;
-  private static final int NOT_IMPLEMENTED = 501;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   private final BucketUrl url;
@@ -93,53 +97,57 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void put(String key, byte[] bytes) {
-    put(key, RequestBody.fromBytes(bytes));
+    put(key, () -> new ByteArrayInputStream(bytes), bytes.length);
   }
 
   @Override
   public void put(String key, Path file) {
     if (Folders.size(file) <= PART_BYTES) {
-      put(key, RequestBody.fromFile(file));
+      put(key, part(file, 0), Folders.size(file));
     } else {
       attempt(key, () -> putInParts(url.prefix() + key, file));
     }
   }
 
-  private void put(String key, RequestBody body) {
+  private void put(String key, ContentStreamProvider content, long bytes) {
     attempt(
         key,
         () ->
-            bounded(() -> client.putObject(it -> it.bucket(bucket).key(url.prefix() + key), body)));
-  }
-
-  @Override
-  public void putIfAbsent(String key, byte[] bytes) {
-    attempt(
-        key,
-        () -> {
-          try {
-            bounded(
-                () ->
+            upload(
+                content,
+                bytes,
+                (body, digest) ->
                     client.putObject(
-                        it -> it.bucket(bucket).key(url.prefix() + key).ifNoneMatch("*"),
-                        RequestBody.fromBytes(bytes)));
-          } catch (S3Exception e) {
-            if (e.statusCode() != NOT_IMPLEMENTED && e.statusCode() != PRECONDITION_FAILED) {
-              throw e;
-            }
-          }
-          return key;
-        });
+                        it -> it.bucket(bucket).key(url.prefix() + key).contentMD5(digest), body)));
   }
 
   /**
    * The client cannot end an upload that has stalled over TLS: closing the socket waits for the
-   * write. So that is left behind on its own thread, until its connection dies.
+   * write. So that is left behind on its own thread, until its connection dies, and gets no content
+   * for another attempt.
+   *
+   * @param request takes the body and its digest, which a bucket with Object Lock demands
    */
-  private <T> T bounded(Supplier<T> upload) {
+  private <T> T upload(
+      ContentStreamProvider content, long bytes, BiFunction<RequestBody, String, T> request)
+      throws IOException {
+    String digest = Md5Utils.md5AsBase64(content.newStream());
+    var result = new CompletableFuture<T>();
+    RequestBody body =
+        RequestBody.fromContentProvider(
+            () -> {
+              if (result.isDone()) {
+                throw NonRetryableException.create("The upload was given up");
+              }
+              return content.newStream();
+            },
+            bytes,
+            "application/octet-stream");
     try {
-      return CompletableFuture.supplyAsync(
-              upload, Thread.ofPlatform().name("backup-put").daemon()::start)
+      return result
+          .completeAsync(
+              () -> request.apply(body, digest),
+              Thread.ofPlatform().name("backup-put").daemon()::start)
           .orTimeout(attemptLimit.toMillis(), TimeUnit.MILLISECONDS)
           .join();
     } catch (CompletionException e) {
@@ -149,19 +157,25 @@ final class S3Store implements ObjectStore {
     }
   }
 
-  private Object putInParts(String key, Path file) {
+  private Object putInParts(String key, Path file) throws IOException {
     String upload = client.createMultipartUpload(it -> it.bucket(bucket).key(key)).uploadId();
     try {
       var parts = new ArrayList<CompletedPart>();
       for (long offset = 0; offset < Folders.size(file); offset += PART_BYTES) {
         int number = parts.size() + 1;
-        RequestBody part = part(file, offset);
         String tag =
-            bounded(
-                    () ->
+            upload(
+                    part(file, offset),
+                    Math.min(PART_BYTES, Folders.size(file) - offset),
+                    (body, digest) ->
                         client.uploadPart(
-                            it -> it.bucket(bucket).key(key).uploadId(upload).partNumber(number),
-                            part))
+                            it ->
+                                it.bucket(bucket)
+                                    .key(key)
+                                    .uploadId(upload)
+                                    .partNumber(number)
+                                    .contentMD5(digest),
+                            body))
                 .eTag();
         parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
       }
@@ -174,13 +188,15 @@ final class S3Store implements ObjectStore {
     }
   }
 
-  private static RequestBody part(Path file, long offset) {
-    return RequestBody.fromContentProvider(
-        () ->
-            Folders.get(
-                file, () -> Channels.newInputStream(FileChannel.open(file).position(offset))),
-        Math.min(PART_BYTES, Folders.size(file) - offset),
-        "application/octet-stream");
+  private static ContentStreamProvider part(Path file, long offset) {
+    return () ->
+        Folders.get(
+            file,
+            () ->
+                BoundedInputStream.builder()
+                    .setInputStream(Channels.newInputStream(FileChannel.open(file).position(offset)))
+                    .setMaxCount(PART_BYTES)
+                    .get());
   }
 
   @Override

@@ -78,9 +78,6 @@ class ObjectStoreTest {
     assertThat(store.list("a")).containsExactly("b", "empty", "small");
     assertThat(store.list("none")).isEmpty();
     assertThat(store.exists("a/empty")).isTrue();
-    store.putIfAbsent("claim", new byte[] {1});
-    store.putIfAbsent("claim", new byte[] {2});
-    assertThat(store.get("claim")).containsExactly(1);
     Stream.of("a/empty", "a/empty", "a/b/large", "a/b").forEach(store::delete);
     assertThat(store.exists("a/empty")).isFalse();
     assertThat(store.list("a")).containsExactly("small");

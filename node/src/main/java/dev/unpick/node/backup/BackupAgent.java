@@ -242,7 +242,7 @@ public final class BackupAgent implements AutoCloseable {
   }
 
   private Report report() {
-    LagMeter running = meter;
+    LagMeter running = Optional.ofNullable(meter).filter(LagMeter::canReport).orElse(null);
     var troubles = new ArrayList<String>();
     if (running != null && running.seconds() >= TROUBLING_LAG_SECONDS) {
       troubles.add(
@@ -257,7 +257,7 @@ public final class BackupAgent implements AutoCloseable {
     }
     Optional.ofNullable(running)
         .flatMap(it -> it.audit.problem())
-        .ifPresent(why -> troubles.add(why + ". New snapshots are being uploaded"));
+        .ifPresent(why -> troubles.add(why + ". The leaders have been asked for new snapshots"));
     Optional.ofNullable(failure)
         .ifPresent(why -> troubles.add("Its uploads to the backup fail: " + why));
     Optional.ofNullable(running == null ? null : pruningFailure)

@@ -23,6 +23,8 @@ final class LagMeter {
   final ChainAudit audit;
   private long auditedNanos = System.nanoTime();
   private volatile boolean isKnownSound;
+  private volatile boolean hasAudited;
+  private volatile boolean canReport;
 
   /** The latest restorable time, by the clock. */
   private long endMicros;
@@ -35,7 +37,7 @@ final class LagMeter {
 
   /** It may take a while, so it has a thread of its own. */
   void auditIfDue() {
-    if (System.nanoTime() - auditedNanos >= (isKnownSound ? AUDIT_EVERY : AUDIT_SOON).toNanos()) {
+    if (!hasAudited || System.nanoTime() - auditedNanos >= (isKnownSound ? AUDIT_EVERY : AUDIT_SOON).toNanos()) {
       try {
         audit.run();
         isKnownSound = audit.problem().isEmpty();
@@ -43,13 +45,20 @@ final class LagMeter {
         isKnownSound = false;
       }
       auditedNanos = System.nanoTime();
+      hasAudited = true;
     }
+  }
+
+  /** Before its first audit it knows only what the uploaders say. */
+  boolean canReport() {
+    return canReport;
   }
 
   /** Takes how far commit times are ahead of the clock. */
   void read(long leadMicros) {
+    boolean followsAudit = hasAudited;
     try {
-      Optional<Incarnation.Latest> found = own.latest();
+      Optional<Incarnation.Latest> found = own.latestNoted();
       long end =
           found.equals(latest) ? endMicros : found.map(it -> it.micros() - leadMicros).orElse(0L);
       endMicros = end;
@@ -70,6 +79,7 @@ final class LagMeter {
     } catch (BackupException _) {
       // The lag grows, and the uploads say why.
     }
+    canReport = followsAudit;
   }
 
   /** Commit times are ahead after a wrong clock, so the time since it last moved counts too. */

@@ -1,0 +1,135 @@
+package dev.unpick.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No object that goes bad ends the backup, or stays unnoticed. */
+class DamagedObjectsTest {
+  enum Damage {
+    FIRST_BYTE,
+    LAST_BYTE,
+    EMPTIED,
+    DELETED;
+
+    void strike(Path file) throws IOException {
+      byte[] bytes = Files.readAllBytes(file);
+      Files.delete(file);
+      if (this == EMPTIED) {
+        Files.createFile(file);
+      } else if (this != DELETED && bytes.length > 0) {
+        bytes[this == FIRST_BYTE ? 0 : bytes.length - 1] ^= 1;
+        Files.write(file, bytes);
+      }
+    }
+  }
+
+  @TempDir Path folder;
+  private WatchedStore store;
+  private FakeCluster cluster;
+  private int clusters;
+
+  /** Each node's last log has a write. */
+  @BeforeEach
+  void start() throws IOException {
+    store = new WatchedStore(folder.resolve(++clusters + "/backup"));
+    cluster = new FakeCluster(store.root.resolveSibling("cluster"), store, Incarnation.FIRST);
+    cluster.groups.forEach(group -> group.write(10));
+    cluster.ship(0);
+    cluster.groups.forEach(group -> group.write(10));
+    cluster.ship(1);
+    cluster.ship(0);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void onceTheAuditFindsNothingTheLatestTimeRestores(Damage damage) throws IOException {
+    var softly = new SoftAssertions();
+    int objects = store.files().size();
+    for (int object = 0; object < objects; object++) {
+      Path file = store.files().get(object);
+      damage.strike(file);
+      softly.assertThatCode(this::restartsAndMends).as("%s", file).doesNotThrowAnyException();
+      stop();
+      start();
+    }
+
+    assertThat(objects).isGreaterThan(10);
+    softly.assertAll();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void alsoIfAllHeadsAndLogsAreStruck(Damage damage) throws IOException {
+    for (Path file : filesIn("(heads|log)")) {
+      damage.strike(file);
+    }
+
+    restartsAndMends();
+  }
+
+  @Test
+  void aDamagedFileGivesWayToASoundOneOfTheSameName() throws IOException {
+    store.put("first/files/9999999999-7.zip", new byte[] {1});
+
+    restartsAndMends();
+  }
+
+  @Test
+  void aDamagedReleaseThatNoNodeKeepsIsDoneWithout() {
+    store.put("first/files/1-6.zip", new byte[] {1});
+
+    cluster.assertRestores(cluster.backup.latestCut());
+  }
+
+  @Test
+  void aDamagedParentKeepsNoEarlierIncarnationFromBeingRestored() throws IOException {
+    try (var later = FakeCluster.restoredFrom(cluster, store)) {
+      later.pass(Duration.ofSeconds(2));
+      later.ship(1);
+      later.uploadBases();
+      later.ship(1);
+      Files.writeString(store.root.resolve(later.incarnation.name() + "/parent"), "rot");
+    }
+
+    assertThatThrownBy(cluster.backup::latestCut).hasMessageContaining("--incarnation first");
+    cluster.assertRestores(cluster.backup.cut(Incarnation.FIRST, null));
+  }
+
+  private List<Path> filesIn(String folders) throws IOException {
+    return store.files().stream()
+        .filter(it -> it.toString().matches(".*/" + folders + "/.*"))
+        .toList();
+  }
+
+  private void restartsAndMends() throws IOException {
+    cluster.restart(0);
+    cluster.restart(1);
+    cluster.work();
+    cluster.audit.run();
+    long last = cluster.work();
+    cluster.audit.run();
+
+    assertThat(cluster.audit.problem()).isEmpty();
+    Cut latest = cluster.backup.latestCut();
+    assertThat(latest.micros()).isGreaterThanOrEqualTo(last);
+    cluster.assertRestores(latest);
+  }
+}
