@@ -35,6 +35,10 @@ also has the record of uptime and the mark of the loaded code.
 larger page was then split in memory and never stored, so a later leader followed it to deleted pages. It needs a list of about 2,000 items, and the folders have none.
 `TimelinesTest` now builds such a page. A change of a size limit is a change of format.
 
+**The data of 0.6.0** (`44460707`) is the stories of 0.5.0 again, with stored drafts and a loss of known card payments. Its rows equal those of 0.5.0 but for random tokens.
+No overtaker is among them: that story ended without one on all 20 seeds that we tried. Its backup has logs and no snapshot.
+Under `faketime` the backup's folder needs `NO_FAKE_STAT=1`, or every draft looks abandoned.
+
 ## The upgrade check
 
 The folders are small, and no check ran two releases together. `lab/upgrade/run` does both.

@@ -6,3 +6,4 @@
 - **Fix:** Each claimant first leaves its name, and puts plainly only if it finds no other.
 - **Test:** `UntrustedPlaceTest.noTwoWinAClaim_thoughTheStoreHasNoConditionalPut`. With the fix taken out, both win in one of its six sequences.
 - **Cost:** In such a race both may lose, and need an empty place.
+- **Since 0.7.0** every store is claimed so, and a loser withdraws and tries again: [the design](../late-and-damaged-objects.md). The test is now `oneOfTwoWinsAClaim`.

@@ -8,7 +8,8 @@ import java.util.stream.Gatherers;
 
 /**
  * Looks in the store for all that the latest time needs, and each hour in turn, since heads only
- * say what was once put there. It also reads the latest of their log. One thread runs it, and any may ask.
+ * say what was once put there. It also reads the latest of their log. One thread runs it, and any
+ * may ask.
  */
 public final class ChainAudit {
   /** The times after one may not be restorable, and another was seen not to be. */

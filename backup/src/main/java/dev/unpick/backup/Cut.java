@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -130,6 +131,13 @@ public final class Cut {
   /** What the coordinator's node ran, unless that lacked a service. */
   public Deployed deployed() {
     return deployed;
+  }
+
+  /** Empty if nodes have ever uploaded another release. */
+  public OptionalLong soleRelease() {
+    return files().keySet().stream().filter(name -> name.endsWith(".zip")).count() > 1
+        ? OptionalLong.empty()
+        : OptionalLong.of(deployed.release());
   }
 
   /** Reads every byte that a restore would, and returns how many that is. It writes nothing. */

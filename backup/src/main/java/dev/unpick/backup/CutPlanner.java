@@ -3,7 +3,6 @@ package dev.unpick.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.model.Catalog;
 import java.util.ArrayDeque;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;

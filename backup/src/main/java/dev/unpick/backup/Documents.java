@@ -1,7 +1,5 @@
 package dev.unpick.backup;
 
-import java.util.Optional;
-import java.util.stream.Stream;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
@@ -14,6 +12,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What describes a backup is a format number and JSON, in a zstd frame with its checksum. A second

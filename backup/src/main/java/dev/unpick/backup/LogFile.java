@@ -4,7 +4,8 @@ import java.util.List;
 
 /**
  * One node's upload of one round: a chunk of batches for each group that has any, and then an
- * {@link Index} with the node's head. So the number of requests does not grow with the number of groups.
+ * {@link Index} with the node's head. So the number of requests does not grow with the number of
+ * groups.
  *
  * @param time no commit time in it is later
  */

@@ -1,13 +1,12 @@
 package dev.unpick.backup;
 
-import dev.unpick.storage.file.Folders;
-import java.util.Optional;
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.backup.objects.ObjectStore;
 import dev.unpick.model.Catalog;
+import dev.unpick.storage.file.Folders;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 
 /**
  * Keeps a place to one cluster, which is known by its coordinator's first commit time. Restores and

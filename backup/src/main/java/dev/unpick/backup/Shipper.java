@@ -2,9 +2,8 @@ package dev.unpick.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.unpick.storage.file.Folders;
-import java.util.stream.Stream;
 import dev.unpick.model.Catalog;
+import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -63,7 +63,10 @@ class LateUploadsTest {
         assertThat(upload).isGreaterThan(15);
         break;
       }
-      softly.assertThatCode(() -> assertLatestHas(last)).as("%d", upload).doesNotThrowAnyException();
+      softly
+          .assertThatCode(() -> assertLatestHas(last))
+          .as("%d", upload)
+          .doesNotThrowAnyException();
       stop();
       start();
     }

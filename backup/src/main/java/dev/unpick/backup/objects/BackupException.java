@@ -2,6 +2,7 @@ package dev.unpick.backup.objects;
 
 import java.util.Optional;
 import java.util.function.Supplier;
+
 /** A backup cannot be reached, or does not hold what is asked for. The message is for operators. */
 public final class BackupException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -1,12 +1,7 @@
 package dev.unpick.backup.objects;
 
-import java.io.ByteArrayInputStream;
-import java.util.function.BiFunction;
-import org.apache.commons.io.input.BoundedInputStream;
-import software.amazon.awssdk.core.exception.NonRetryableException;
-import software.amazon.awssdk.http.ContentStreamProvider;
-import software.amazon.awssdk.utils.Md5Utils;
 import dev.unpick.storage.file.Folders;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -21,15 +16,18 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.apache.commons.io.input.BoundedInputStream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.NonRetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
@@ -39,6 +37,7 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * Objects in a bucket. The client is told everything, so it reads no profile and asks no host but
@@ -194,7 +193,8 @@ final class S3Store implements ObjectStore {
             file,
             () ->
                 BoundedInputStream.builder()
-                    .setInputStream(Channels.newInputStream(FileChannel.open(file).position(offset)))
+                    .setInputStream(
+                        Channels.newInputStream(FileChannel.open(file).position(offset)))
                     .setMaxCount(PART_BYTES)
                     .get());
   }

@@ -37,7 +37,9 @@ final class LagMeter {
 
   /** It may take a while, so it has a thread of its own. */
   void auditIfDue() {
-    if (!hasAudited || System.nanoTime() - auditedNanos >= (isKnownSound ? AUDIT_EVERY : AUDIT_SOON).toNanos()) {
+    if (!hasAudited
+        || System.nanoTime() - auditedNanos
+            >= (isKnownSound ? AUDIT_EVERY : AUDIT_SOON).toNanos()) {
       try {
         audit.run();
         isKnownSound = audit.problem().isEmpty();
