@@ -763,6 +763,17 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Backlogs"}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/attached/{service}:
+    get:
+      operationId: attachedCallees
+      summary: For `unpick attach install` of this release. The handlers to which a database may send rows
+      x-roles: [operator]
+      parameters:
+        - {name: service, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Refused"}
     post:
       operationId: syncAttached
       summary: For `unpick attach run` of this release. Reports a database's transactions, and fetches undos

@@ -9,6 +9,7 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.attach.Sending;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.EditInput;
@@ -46,7 +47,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one handler or edit on a view of the replay's world, which it leaves unchanged. */
-final class Execution implements Context {
+final class Execution implements Context, Sending.Calls {
   /** All that one action may save on a node with the default memory. */
   private static final long ACTION_BYTES = (512 << 20) / 24;
 
@@ -395,8 +396,19 @@ final class Execution implements Context {
     require(catalog.find(endpoint.service()).isPresent(), "a call to an unknown service");
     require(byNumber || hasItsKeyField(endpoint), "a call by another key than its handler's");
     String json = inputFor(endpoint, input);
-    String key = keyIn(json, endpoint);
-    var call = new Call(name, endpoint.service(), endpoint.name(), key, json, calls.size());
+    add(
+        new Call(
+            name, endpoint.service(), endpoint.name(), keyIn(json, endpoint), json, calls.size()));
+  }
+
+  @Override
+  public void call(String name, String callee, String handler, String key, String input) {
+    countName(name);
+    require(catalog.find(callee).isPresent(), "a call to an unknown service");
+    add(new Call(name, callee, handler, key, output(input), calls.size()));
+  }
+
+  private void add(Call call) {
     require(calls.putIfAbsent(Calls.identity(call), call) == null, "the same call twice");
     require(calls.size() <= Limits.CALLS, "too many calls");
   }

@@ -4,6 +4,7 @@ import dev.unpick.core.exec.Watched;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
+import dev.unpick.model.attach.Sending;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -91,8 +92,11 @@ final class Determinism {
     <T> T wrap(Class<T> type, T target) {
       String name = target instanceof RowView row ? "row " + row.key() : "context";
       InvocationHandler handler = (_, method, arguments) -> invoke(name, target, method, arguments);
-      return type.cast(
-          Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+      Class<?>[] types =
+          target instanceof Sending.Calls
+              ? new Class<?>[] {type, Sending.Calls.class}
+              : new Class<?>[] {type};
+      return type.cast(Proxy.newProxyInstance(Sending.class.getClassLoader(), types, handler));
     }
 
     private @Nullable Object invoke(

@@ -6,18 +6,21 @@ import dev.unpick.attach.journal.Image;
 import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.journal.Layouts;
 import dev.unpick.attach.journal.Principals;
-import dev.unpick.attach.journal.Values;
+import dev.unpick.attach.rules.CommitRules;
+import dev.unpick.attach.rules.CommitSources;
 import dev.unpick.model.Limits;
 import dev.unpick.model.attach.Addition;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.RowChange;
 import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Ruled;
 import dev.unpick.model.attach.Shape;
 import dev.unpick.model.attach.Sync;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Puts commits and layouts into the engine's terms. */
@@ -37,6 +40,8 @@ final class Entries {
       }
     }
     List<String> principals = commit.isUndo() ? List.of("") : Principals.behind(commit);
+    Function<String, @Nullable Layout> tables = name -> layouts.lastNamed(name, commit.micros());
+    Ruled ruled = CommitRules.of(commit, layout -> layout.body().rules(), tables);
     return new Sync.Entry(
         commit.number(),
         commit.xid(),
@@ -50,7 +55,9 @@ final class Entries {
         parents,
         commit.beganMicros() == 0 ? null : commit.beganMicros(),
         aliases(commit, layouts),
-        dropped(commit, parents, layouts));
+        dropped(commit, parents, layouts),
+        ruled.equals(Ruled.NOTHING) ? null : ruled,
+        CommitSources.of(commit, tables));
   }
 
   private static @Nullable Map<Long, List<Integer>> dropped(
@@ -101,12 +108,12 @@ final class Entries {
       if (column.generated() || (how == CellChange.How.SAW && !reads)) {
         continue;
       }
-      String from = before == null ? null : reported(edit, before, column.slot());
+      String from = before == null ? null : edit.layout().reported(before, column.slot());
       if (reads && how != CellChange.How.SET) {
         cells.add(cell(edit, column, CellChange.How.SAW, from, null, null));
       }
       if (after != null && how != CellChange.How.SAW) {
-        String to = reported(edit, after, column.slot());
+        String to = edit.layout().reported(after, column.slot());
         Addition addition = edit.addition(column);
         boolean plain = addition == null || addition.equals(Addition.between(from, to));
         cells.add(cell(edit, column, how, from, to, plain ? null : addition));
@@ -118,17 +125,6 @@ final class Entries {
             ? RowChange.Op.UPDATE
             : after == null ? RowChange.Op.DELETE : RowChange.Op.INSERT,
         cells);
-  }
-
-  private static @Nullable String reported(Edit edit, Image row, int slot) {
-    Layout.Widening widening = edit.layout().widened().get(slot);
-    if (widening != null) {
-      return Values.reported(CellChange.withPlaces(row.get(slot), widening.first()));
-    }
-    List<String> names = edit.layout().namesOf(slot, row.get(slot));
-    return names.isEmpty()
-        ? Values.reported(row.get(slot))
-        : CellChange.renamed(names.getLast(), names.getFirst());
   }
 
   private static CellChange cell(

@@ -25,11 +25,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Reports each commit once and in order. Where it goes on is Unpick's to say. */
 public final class Feeder {
   /** A partition records one report in one step, so this bounds how long others wait. */
   private static final int CELLS_PER_REPORT = 6000;
+
+  /** A rule takes about as much of a request. */
+  private static final int CELLS_PER_RULE = 8;
 
   /** A character can take six bytes of a request. */
   private static final int CHARS_PER_REPORT = 400_000;
@@ -112,7 +116,7 @@ public final class Feeder {
       if (chars > CHARS_PER_REPORT && !entries.isEmpty()) {
         break;
       }
-      for (Edit edit : commit.edits()) {
+      for (Edit edit : Stream.concat(commit.edits().stream(), commit.seen().stream()).toList()) {
         Layout layout = edit.layout();
         if (!namedLayouts.contains(layout.id())) {
           shapes.computeIfAbsent(layout.id(), _ -> Entries.shapeOf(layout, packer.layouts()));
@@ -124,6 +128,14 @@ public final class Feeder {
       cells +=
           entry.parents().size() + entry.via().size() + 2 * requireNonNull(entry.aliases()).size();
       cells += 1 + entry.rows().stream().mapToInt(row -> row.cells().size() + 1).sum();
+      if (entry.sources() != null) {
+        cells += entry.sources().links().size();
+        cells += entry.sources().seen().stream().mapToInt(row -> row.cells().size() + 1).sum();
+      }
+      if (entry.ruled() != null) {
+        cells +=
+            2 * entry.ruled().derivations().size() + CELLS_PER_RULE * entry.ruled().rules().size();
+      }
       cells += entry.receipts().stream().mapToInt(String::length).sum() / CellChange.MOST_CHARS;
     }
     boolean current = state.number() + entries.size() >= last;

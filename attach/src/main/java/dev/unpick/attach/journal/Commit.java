@@ -15,6 +15,7 @@ import java.util.List;
  *     0
  * @param unreadable a table of which it changed a row that could not be read, or empty
  * @param triggered the generations of the tables that only its triggers changed
+ * @param seen the rows that its {@linkplain Witness witnesses} showed
  */
 public record Commit(
     long number,
@@ -29,7 +30,8 @@ public record Commit(
     long reaches,
     String unreadable,
     List<Edit> edits,
-    List<Long> triggered) {
+    List<Long> triggered,
+    List<Edit> seen) {
 
   public boolean isUndo() {
     return reaches != 0;
@@ -45,6 +47,7 @@ public record Commit(
         .text(role);
     out.list(labels, Encoder::text).list(receipts, Encoder::text).number(reaches).text(unreadable);
     out.list(edits, (to, edit) -> edit.write(to)).list(triggered, Encoder::number);
+    out.list(seen, (to, row) -> row.write(to));
   }
 
   static Commit read(Decoder in, Layouts layouts, int format) {
@@ -61,6 +64,7 @@ public record Commit(
         in.number(),
         in.text(),
         in.list(from -> Edit.read(from, layouts, format)),
-        format < 4 ? List.of() : in.list(Decoder::number));
+        format < 4 ? List.of() : in.list(Decoder::number),
+        format < 4 ? List.of() : in.list(from -> Edit.read(from, layouts, format)));
   }
 }

@@ -61,7 +61,7 @@ public record Edit(Layout layout, @Nullable Image before, @Nullable Image after,
                             : CellChange.How.SAW));
   }
 
-  List<Image> images() {
+  public List<Image> images() {
     return Stream.concat(Stream.ofNullable(before), Stream.ofNullable(after)).toList();
   }
 
@@ -102,6 +102,11 @@ public record Edit(Layout layout, @Nullable Image before, @Nullable Image after,
       }
     }
     return part;
+  }
+
+  /** Whether it is the insert that stands for the second half of a change of key. */
+  public boolean isMove() {
+    return before == null && !intent.named().isEmpty();
   }
 
   public boolean isUpdate() {

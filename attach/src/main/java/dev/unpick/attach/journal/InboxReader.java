@@ -1,6 +1,7 @@
 package dev.unpick.attach.journal;
 
 import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Sending;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -27,6 +28,12 @@ public final class InboxReader {
 
   private static final String AGAIN = "=";
 
+  /** Of the cells that witnesses show. A sum that lacks its rows is not explained. */
+  private static final int CELLS_SEEN = 4000;
+
+  /** A sent row's values are reported whole, and a report has less room than a part. */
+  private static final int SENT_WEIGHT = 32;
+
   /** Takes commits in their order. */
   public interface Sink {
     void accept(Commit commit) throws SQLException;
@@ -44,6 +51,8 @@ public final class InboxReader {
   private final Set<String> receipts = new LinkedHashSet<>();
   private @Nullable List<String> pools;
   private List<Edit> edits = new ArrayList<>();
+  private List<Edit> seen = new ArrayList<>();
+  private int seenCells;
   private long number;
   private long xid;
   private long micros;
@@ -108,6 +117,10 @@ public final class InboxReader {
     }
     Inbox.Texts texts = entry.texts();
     String said = texts.statement();
+    if (entry.role().isEmpty() && said.equals(Witness.MARK)) {
+      witness(layouts.current(entry.rel()), texts);
+      return;
+    }
     if (entry.role().isEmpty()) {
       long marked = Long.parseLong(texts.now());
       if (said.equals("undo")) {
@@ -138,6 +151,17 @@ public final class InboxReader {
         || !add(layout, entry, said.equals(AGAIN) ? longStatement : said)) {
       unreadable = layout == null ? "the table with the oid " + entry.rel() : layout.name();
       unread.add(entry.place());
+    }
+  }
+
+  private void witness(@Nullable Layout table, Inbox.Texts texts) {
+    if (table != null
+        && table.body().rules() != null
+        && texts.readable()
+        && seenCells < CELLS_SEEN) {
+      List<Edit> rows = Witness.rows(table, texts.now());
+      seenCells += rows.size() * (table.body().rules().read().size() + 1);
+      seen.addAll(rows);
     }
   }
 
@@ -175,7 +199,7 @@ public final class InboxReader {
           entry);
     } else {
       early.take(new Edit(layout, before, null, Intent.NONE), entry);
-      early.take(new Edit(layout, null, after, Intent.NONE), entry);
+      early.take(new Edit(layout, null, after, Intent.naming(layout.body().key())), entry);
     }
     return true;
   }
@@ -208,6 +232,10 @@ public final class InboxReader {
     }
     cells += edit.layout().columns().size() + 1;
     chars += edit.chars();
+    TableRules rules = edit.layout().body().rules();
+    if (rules != null && rules.send() != null) {
+      chars += SENT_WEIGHT * Math.min(edit.chars(), Sending.MOST_CHARS);
+    }
     edits.add(edit);
     for (Reference parent : layouts.parentsOf(edit, micros)) {
       parentCells += parents.add(parent.spelled()) ? parent.table().columns().size() + 1 : 0;
@@ -234,7 +262,8 @@ public final class InboxReader {
               reaches,
               unreadable,
               Chains.ordered(edits),
-              byTriggers.keySet().stream().filter(byTriggers::get).toList()));
+              byTriggers.keySet().stream().filter(byTriggers::get).toList(),
+              last ? seen : List.of()));
     }
     edits = new ArrayList<>();
     cells = 0;
@@ -242,6 +271,8 @@ public final class InboxReader {
     parentCells = 0;
     parents.clear();
     if (last) {
+      seen = new ArrayList<>();
+      seenCells = 0;
       part = 0;
       reaches = 0;
       unreadable = "";

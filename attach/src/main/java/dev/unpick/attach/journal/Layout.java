@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Shape;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +47,8 @@ public record Layout(
       List<Column> columns,
       List<Integer> key,
       List<Parent> parents,
-      boolean reacts) {}
+      boolean reacts,
+      @Nullable TableRules rules) {}
 
   /**
    * See {@link CellChange} for the scale. Only the database needs a type's attributes and modifier.
@@ -108,7 +110,7 @@ public record Layout(
     return new Layout(id, rel, generation, body, earlier.firstWidth, renames, widened, filled);
   }
 
-  private @Nullable Column column(int slot) {
+  public @Nullable Column column(int slot) {
     return body.columns.stream().filter(it -> it.slot == slot).findFirst().orElse(null);
   }
 
@@ -146,6 +148,29 @@ public record Layout(
     }
     List<String> names = namesOf(slot, value);
     return names.isEmpty() ? value : names.getLast();
+  }
+
+  /** A value as Unpick is told it. */
+  public @Nullable String reported(Image row, int slot) {
+    Widening widening = widened.get(slot);
+    if (widening != null) {
+      return Values.reported(CellChange.withPlaces(row.get(slot), widening.first));
+    }
+    List<String> names = namesOf(slot, row.get(slot));
+    return names.isEmpty()
+        ? Values.reported(row.get(slot))
+        : CellChange.renamed(names.getLast(), names.getFirst());
+  }
+
+  /** The recorded columns with some names, or null if one is missing. */
+  public @Nullable List<Shape.Column> cells(List<String> names) {
+    List<Shape.Column> found =
+        names.stream()
+            .flatMap(
+                name -> body.columns.stream().filter(it -> it.name.equals(name) && !it.generated))
+            .map(it -> new Shape.Column(it.slot, it.name, firstScale(it)))
+            .toList();
+    return found.size() == names.size() ? found : null;
   }
 
   public String name() {

@@ -143,7 +143,7 @@ public final class Layouts {
   }
 
   /** Up to an id, or else the first. */
-  private @Nullable Layout lastNamed(@Nullable String name, long id) {
+  public @Nullable Layout lastNamed(@Nullable String name, long id) {
     NavigableMap<Long, Layout> all = name == null ? null : byName.get(name);
     return all == null || all.isEmpty()
         ? null

@@ -196,7 +196,8 @@ public record Installation(
 
   private static String withFunctions(Stream<String> tables) {
     return Stream.concat(
-            tables, Stream.of("capture.sql", "layouts.sql", "watch.sql", "adapter.sql"))
+            tables,
+            Stream.of("capture.sql", "rules.sql", "layouts.sql", "watch.sql", "adapter.sql"))
         .map(Installation::resource)
         .map(Installation::withParts)
         .collect(joining("\n"));
@@ -205,6 +206,7 @@ public record Installation(
   /** Fills in the pieces that several scripts share. */
   public static String withParts(String script) {
     return script
+        .replace("${KIND}", resource("kind.sql").strip())
         .replace("${PINNED}", PINNED)
         .replace("${TRUNCATERS}", resource("truncaters.sql").strip())
         .replace("${TABLES}", resource("tables.sql").strip());
@@ -274,7 +276,7 @@ public record Installation(
     }
   }
 
-  static String resource(String name) {
+  public static String resource(String name) {
     try (InputStream text = requireNonNull(Installation.class.getResourceAsStream(name))) {
       return new String(text.readAllBytes(), UTF_8);
     } catch (IOException e) {

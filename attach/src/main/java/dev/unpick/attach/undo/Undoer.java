@@ -154,7 +154,7 @@ public final class Undoer {
   private boolean leavesAPart(Unit unit, boolean ends) throws SQLException {
     var isLast = new HashMap<Long, Boolean>();
     for (Synced.Step step : unit.steps.values()) {
-      if (step.ends() == ends && step.what().as() == null) {
+      if (step.ends() == ends && step.what().ofCommit()) {
         isLast.put(step.what().number(), step.what().last());
       }
     }

@@ -12,4 +12,5 @@ end $do$;
 do $$
 begin
   perform unpick.watch(oid, 'installation') from pg_class where relkind in ('r', 'f');
+  perform unpick.guard_rules();
 end $$;

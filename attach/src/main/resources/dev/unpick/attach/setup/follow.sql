@@ -45,6 +45,9 @@ begin
       union select rel from unpick.layouts where tg_tag like any ('{ALTER%TABLE,%VIEW}') and jsonb_path_exists(body, '$.columns.attributes')
       union table related) tables;
   end if;
+  if tg_event = 'ddl_command_end' then
+    perform unpick.guard_rules();
+  end if;
 end $$;
 
 -- These read PostgreSQL's own words. Where this is not allowed, the database's must be English.

@@ -56,6 +56,7 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
       where (select relkind from pg_class where oid = f.confrelid) = 'r' order by f.conname),
     'reacts', exists (select from pg_rewrite where ev_class = rel) or exists (
       select from pg_trigger where tgrelid = rel and not tgisinternal and tgtype & 16 <> 0 and tgname !~ '^[!~]unpick'))
+    || coalesce((select jsonb_build_object('rules', r.body) from unpick.rules r where to_regclass(r.rel) = describe.rel), '{}')
 $$;
 
 -- Whether every value of a column means the same in its next form. In a name, it must read the same too.

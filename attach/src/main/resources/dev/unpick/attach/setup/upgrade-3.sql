@@ -4,4 +4,5 @@ alter table if exists unpick.unread add by_trigger boolean;
 alter table unpick.layouts add filled jsonb;
 alter table unpick.installation add requires_name boolean not null default false;
 drop function if exists unpick.watch(regclass, boolean);
+alter table unpick.rulings add derived text;
 update unpick.installation set format = 4;

@@ -23,7 +23,8 @@ class IntentTest {
                   new Layout.Column(2, "Note", false, 0, null, null, null)),
               List.of(0),
               List.of(),
-              false),
+              false,
+              null),
           Map.of());
 
   @ParameterizedTest

@@ -1,17 +1,28 @@
 package dev.unpick.cli.attach;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.unpick.attach.feed.LostSteps;
 import dev.unpick.attach.journal.Journal;
+import dev.unpick.attach.rules.RuleShares;
+import dev.unpick.attach.rules.UnsentRows;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Survey;
 import dev.unpick.attach.setup.Verifier;
 import dev.unpick.cli.access.ConnectedCommand;
+import dev.unpick.cli.access.ConnectingCommand;
 import dev.unpick.cli.access.Connection;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.model.attach.Sending;
 import dev.unpick.model.attach.Sync;
+import dev.unpick.model.attach.Synced;
+import dev.unpick.terminal.ChangeText;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import dev.unpick.terminal.Words;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -38,21 +49,28 @@ public final class AttachCommand {
 
   private AttachCommand() {}
 
-  @Command(name = "check", description = "List what would fail, and what could not be repaired.")
+  record Checked(@JsonUnwrapped Survey survey, List<RuleShares.Share> rules) {}
+
+  @Command(
+      name = "check",
+      description =
+          "List what would fail, what could not be repaired, and how much each rule explains.")
   static final class Check extends TerminalCommand {
     @Mixin private DatabaseOption database;
     @Mixin private Coverage coverage;
 
     @Override
-    protected Survey run(Terminal terminal) throws InterruptedException {
-      return database.run(sql -> coverage.survey(sql, terminal));
+    protected Checked run(Terminal terminal) throws InterruptedException {
+      return database.run(
+          sql -> new Checked(coverage.survey(sql, terminal), coverage.shares(sql, terminal)));
     }
   }
 
   @Command(
       name = "install",
-      description = "Add the journal and its triggers, or give them other pools and exclusions.")
-  static final class Install extends TerminalCommand {
+      description =
+          "Add the journal and its triggers, or give them other pools, exclusions and rules.")
+  static final class Install extends ConnectingCommand {
     @Parameters(paramLabel = "SERVICE", description = SERVICE)
     private String service;
 
@@ -73,7 +91,7 @@ public final class AttachCommand {
       if (!print) {
         return database.run(
             sql -> {
-              coverage.install(sql, service, terminal);
+              coverage.install(sql, service, this::callees, terminal);
               if (takeOver) {
                 Installation.setOwner(sql, null);
               }
@@ -88,10 +106,26 @@ public final class AttachCommand {
                           service,
                           coverage.pools(sql),
                           coverage.excluded(sql),
-                          coverage.naming()))
+                          coverage.naming() + coverage.rules(sql, this::callees)))
               + (takeOver ? "update unpick.installation set owner = null;\n" : "");
       terminal.say("begin;\n" + script + "commit;");
       return Map.of("sql", script);
+    }
+
+    private Sending.Callees callees() {
+      try (Connection connection = connect()) {
+        return UnpickClient.await(
+            connection
+                .client()
+                .call(
+                    connection.token(),
+                    "GET",
+                    "/v1/attached/" + service,
+                    null,
+                    Sending.Callees.class));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 
@@ -168,14 +202,23 @@ public final class AttachCommand {
             sql -> {
               if (Installation.find(sql) != null) {
                 Installation installed = Installation.require(sql, service);
-                installed.requireOwner(
-                    sql, Supervisor.sync(connection, service, Sync.asking(Sync.NO_JOURNAL)));
+                Synced state = Supervisor.sync(connection, service, Sync.asking(Sync.NO_JOURNAL));
+                installed.requireOwner(sql, state);
+                List<String> unsent =
+                    installed.format() < Journal.FORMAT
+                        ? List.of()
+                        : UnsentRows.after(sql, state.number());
                 if (LostSteps.report(
                     sql, installed.journal(), sync -> Supervisor.sync(connection, service, sync))) {
                   terminal.warn(
                       "The database has lost work of repairs. See `unpick decision list`");
                 }
                 Installation.remove(sql);
+                if (!unsent.isEmpty()) {
+                  terminal.warn(
+                      ChangeText.block(
+                          "These rows were waiting to be sent, and never will be", unsent));
+                }
               }
               return true;
             });

@@ -1,17 +1,26 @@
 package dev.unpick.cli.attach;
 
+import dev.unpick.attach.journal.Journal;
+import dev.unpick.attach.journal.TableRules;
+import dev.unpick.attach.rules.RuleFile;
+import dev.unpick.attach.rules.RuleSet;
+import dev.unpick.attach.rules.RuleShares;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Survey;
 import dev.unpick.model.attach.Attached;
+import dev.unpick.model.attach.Sending;
 import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.ChangeText;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -57,6 +66,58 @@ final class Coverage {
         : "update unpick.installation set requires_name = " + requiresName + ";\n";
   }
 
+  @Option(
+      names = "--rules",
+      paramLabel = "FILE",
+      description =
+          "Which columns are copies or sums, and which inserted rows call a service. They replace"
+              + " the rules that are installed.")
+  private @Nullable Path rules;
+
+  /** SQL that replaces the rules, or nothing if none are given. */
+  String rules(Sql sql, Supplier<Sending.Callees> cluster) throws SQLException {
+    return rules == null
+        ? ""
+        : RuleSet.compile(sql, RuleFile.read(rules), excluded(sql), cluster).script();
+  }
+
+  /** Of the rules that are given, or else of those that are installed. */
+  List<RuleShares.Share> shares(Sql sql, Terminal terminal) throws SQLException {
+    Map<String, TableRules> tables =
+        rules == null
+            ? null
+            : RuleSet.compile(sql, RuleFile.read(rules), excluded(sql), () -> null).byTable();
+    Installation installed = Installation.find(sql);
+    if (installed == null || installed.format() < Journal.FORMAT) {
+      if (tables != null) {
+        terminal.say(
+            "\n"
+                + "The rules fit the tables. Once writes are recorded, this says how many each"
+                + " explains.");
+      }
+      return List.of();
+    }
+    List<RuleShares.Share> shares =
+        RuleShares.of(sql, tables != null ? tables : RuleShares.installed(sql));
+    say(
+        terminal,
+        "Recent writes that each rule explains",
+        shares.stream().map(Coverage::line).toList());
+    return shares;
+  }
+
+  private static String line(RuleShares.Share share) {
+    return share.writes() == 0
+        ? share.rule() + ": there were none"
+        : "%s: %d of %d (%d%%)%s"
+            .formatted(
+                share.rule(),
+                share.explained(),
+                share.writes(),
+                100 * share.explained() / share.writes(),
+                share.example() == null ? "" : ". For example, " + share.example());
+  }
+
   List<String> pools(Sql sql) throws SQLException {
     return merged(sql, Installation::pools, pools, formerPools);
   }
@@ -99,11 +160,12 @@ final class Coverage {
     }
   }
 
-  Installation install(Sql sql, String service, Terminal terminal)
+  Installation install(
+      Sql sql, String service, Supplier<Sending.Callees> cluster, Terminal terminal)
       throws SQLException, InterruptedException {
     String name = Attached.service(service).name();
     survey(sql, terminal);
-    Installation.install(sql, name, pools(sql), excluded(sql), naming());
+    Installation.install(sql, name, pools(sql), excluded(sql), naming() + rules(sql, cluster));
     terminal.say("\nInstalled. Each transaction is recorded from now on.");
     return Installation.require(sql, name);
   }

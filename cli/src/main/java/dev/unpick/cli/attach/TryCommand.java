@@ -1,12 +1,14 @@
 package dev.unpick.cli.attach;
 
 import dev.unpick.cli.access.Connection;
+import dev.unpick.model.attach.Sending;
 import dev.unpick.node.local.CurrentCluster;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,7 +35,8 @@ final class TryCommand extends TerminalCommand {
 
   @Override
   protected Object run(Terminal terminal) throws Exception {
-    database.run(sql -> coverage.install(sql, service, terminal));
+    database.run(
+        sql -> coverage.install(sql, service, () -> new Sending.Callees(Map.of()), terminal));
     Path file = Files.createDirectories(Path.of("unpick-" + service)).resolve("cluster.yaml");
     String cluster =
         """

@@ -54,12 +54,9 @@ final class Shop implements AutoCloseable {
   static final Table RATES = Table.of("bank", "rates");
   static final Field<Long> RATE = RATES.integer("rate");
 
-  final TestCluster unpick =
-      TestCluster.of(
-          new Catalog()
-              .add(Attached.service("shop"), 1)
-              .add(Service.named("bank").tables(RATES).build(), 1),
-          Settings.defaults("test"));
+  static final Service BANK = Service.named("bank").tables(RATES).build();
+
+  final TestCluster unpick;
   final Map<String, Receipt> receipts = new HashMap<>();
   final Sql admin;
   private final String url;
@@ -82,6 +79,11 @@ final class Shop implements AutoCloseable {
 
   /** The installation and the adapter have a role of their own. */
   Shop(String url, String schema, String installer) throws Exception {
+    this(url, schema, installer, new Catalog().add(Attached.service("shop"), 1).add(BANK, 1));
+  }
+
+  Shop(String url, String schema, String installer, Catalog catalog) throws Exception {
+    unpick = TestCluster.of(catalog, Settings.defaults("test"));
     this.url = url;
     this.installer = installer;
     admin = connect("test");
@@ -175,6 +177,10 @@ final class Shop implements AutoCloseable {
     for (int idle = 0; idle < 2; ) {
       idle = undoer.work() ? 0 : idle + 1;
     }
+  }
+
+  void undoOnce() throws SQLException {
+    var _ = undoer.work();
   }
 
   void settle() throws SQLException {

@@ -46,7 +46,7 @@ public record CellChange(
     /** What this is in an update that a person has recast. */
     public How as(
         @Nullable Recast recast, boolean exact, @Nullable String before, @Nullable String after) {
-      if (recast == null || recast == Recast.ROWS || this != SET) {
+      if ((recast != Recast.CHANGES && recast != Recast.ADDS) || this != SET) {
         return this;
       }
       if (Objects.equals(before, after)) {
@@ -59,6 +59,10 @@ public record CellChange(
   /** For a digest, or a value that looks like one. Release 0.5.0 marked neither. */
   public static String marked(String text, boolean isDigest) {
     return text + (isDigest ? DIGEST : MARK);
+  }
+
+  static boolean isDigest(@Nullable String value) {
+    return value != null && value.endsWith(DIGEST);
   }
 
   public static @Nullable String unmarked(@Nullable String value) {
@@ -121,9 +125,16 @@ public record CellChange(
     return text != null && FINITE.matcher(text).matches() ? new BigDecimal(text) : null;
   }
 
+  public static CellChange saw(Shape.Column column, @Nullable String value) {
+    return new CellChange(column.name(), column.slot(), column.scale(), How.SAW, value, null, null);
+  }
+
+  public Shape.Column place() {
+    return new Shape.Column(slot, column, scale);
+  }
+
   /** The cell as a later transaction finds it. */
   public CellChange left() {
-    return new CellChange(
-        column, slot, scale, How.SAW, how == How.SAW ? before : after, null, null);
+    return saw(place(), how == How.SAW ? before : after);
   }
 }

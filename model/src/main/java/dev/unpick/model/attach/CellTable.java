@@ -90,38 +90,62 @@ public final class CellTable {
     return page.get(KNOWN) instanceof Value.Whole(long bits) && Cells.has(bits, slot % SLOTS);
   }
 
+  /** Takes a row's first page. */
+  public static boolean isPresent(Cells page) {
+    return page.get(PRESENT) instanceof Value.Flag(boolean is) && is;
+  }
+
+  /** As {@link Slot#get} would give it. */
+  public static @Nullable String valueOf(Cells page, Shape.Column column) {
+    int text = FIRST + 2 * (column.slot() % SLOTS);
+    String held = page.get(text) instanceof Value.Text(String value) ? value : null;
+    int scale = requireNonNullElse(column.scale(), CellChange.ANY_SCALE);
+    return scale < 0
+        ? held
+        : joined(
+            !page.get(text).equals(Value.Missing.ABSENT), held, page.get(text + 1).count(), scale);
+  }
+
+  private static @Nullable String joined(
+      boolean hasText, @Nullable String text, long units, int scale) {
+    BigDecimal counted = BigDecimal.valueOf(units, scale);
+    return hasText
+        ? CellChange.withPlaces(CellChange.plus(text, counted), scale)
+        : counted.toPlainString();
+  }
+
   /** Fills in what a change found, for the cells of which nothing is known yet. */
   void learn(Context context, RowChange change) {
-    Row first = page(context, change, 0);
+    Row first = page(context, change.row(), 0);
     if (!first.exists()) {
       first.insert().set(present, change.op().foundRow());
     }
     for (CellChange cell : change.cells()) {
-      Row page = cell.slot() < SLOTS ? first : page(context, change, cell.slot()).upsert();
+      Row page = cell.slot() < SLOTS ? first : page(context, change.row(), cell.slot()).upsert();
       long bits = page.find(known).orElse(0L);
       if (!Cells.has(bits, cell.slot() % SLOTS)) {
         page.set(known, bits | Cells.bit(cell.slot() % SLOTS));
         if (change.op().foundRow()) {
-          new Slot(page, cell).set(cell.before());
+          new Slot(page, cell.place()).set(cell.before());
         }
       }
     }
   }
 
-  private Row page(Context context, RowChange change, int slot) {
-    return context.row(table, Page.of(change.row(), slot).ref().key());
+  private Row page(Context context, RowName row, int slot) {
+    return context.row(table, Page.of(row, slot).ref().key());
   }
 
   /** A database's row as it should be. */
   final class RightRow {
     private final Context context;
-    private final RowChange change;
+    private final RowName row;
     private final Row first;
 
-    RightRow(Context context, RowChange change) {
+    RightRow(Context context, RowName row) {
       this.context = context;
-      this.change = change;
-      first = page(context, change, 0);
+      this.row = row;
+      first = page(context, row, 0);
     }
 
     boolean isPresent() {
@@ -132,8 +156,8 @@ public final class CellTable {
       first.set(present, is);
     }
 
-    Slot slot(CellChange cell) {
-      return new Slot(cell.slot() < SLOTS ? first : page(context, change, cell.slot()), cell);
+    Slot slot(Shape.Column cell) {
+      return new Slot(cell.slot() < SLOTS ? first : page(context, row, cell.slot()), cell);
     }
   }
 
@@ -146,7 +170,7 @@ public final class CellTable {
     /** Below 0 if the counter is not used. */
     private final int scale;
 
-    private Slot(Row page, CellChange cell) {
+    private Slot(Row page, Shape.Column cell) {
       this.page = page;
       text = texts.get(cell.slot() % SLOTS);
       counter = counters.get(cell.slot() % SLOTS);
@@ -155,13 +179,7 @@ public final class CellTable {
 
     @Nullable String get() {
       String held = page.find(text).orElse(null);
-      if (scale < 0) {
-        return held;
-      }
-      BigDecimal counted = BigDecimal.valueOf(page.get(counter), scale);
-      return page.has(text)
-          ? CellChange.withPlaces(CellChange.plus(held, counted), scale)
-          : counted.toPlainString();
+      return scale < 0 ? held : joined(page.has(text), held, page.get(counter), scale);
     }
 
     void set(@Nullable String value) {

@@ -15,8 +15,49 @@ import org.jspecify.annotations.Nullable;
  * the values that the action meets, live and in any replay.
  *
  * @param wrong what the database held ({@code before}), and what is right ({@code after})
+ * @param met where rules are followed, stands for the values that it met, however it is recast
  */
-public record Objection(String subject, String detail, List<Change> wrong) {
+public record Objection(String subject, String detail, List<Change> wrong, @Nullable String met) {
+  /** The subject of work whose derived values the rules have given anew. */
+  public static final String EXPLAINED = "+explained";
+
+  /** Before a column whose rule did not give what was written. */
+  public static final String UNEXPLAINED = "+unexplained:";
+
+  /** Before the columns of an edit that wrote no wrong cell. */
+  public static final String BESIDE = "+beside:";
+
+  /** Before a table of which a row could not be sent. */
+  public static final String UNSENT = "+unsent:";
+
+  /** Before a database that has lost transactions which had sent rows. */
+  public static final String LOST = "+lost:";
+
+  public Objection(String subject, String detail) {
+    this(subject, detail, List.of(), null);
+  }
+
+  /** What is asked about those with a subject, unless that is just a wrong field. */
+  public static @Nullable String question(String subject) {
+    String named = subject.substring(subject.indexOf(':') + 1);
+    return switch (subject.substring(0, subject.length() - named.length())) {
+      case UNEXPLAINED ->
+          "Wrote %s, which its rule does not explain, and may rest on a wrong value"
+              .formatted(named);
+      case BESIDE -> "Wrote only %s, which was not wrong, beside a value that was".formatted(named);
+      case UNSENT ->
+          "Inserted a row in %s that could not be sent. Insert a sound one in its place"
+              .formatted(named);
+      case LOST ->
+          "%s may have lost rows that it had sent, as in a restore. Their calls stand. Undo those that should not"
+              .formatted(named);
+      default ->
+          subject.equals(EXPLAINED)
+              ? "Rested on wrong values, and the rules have worked its derived columns out again"
+              : null;
+    };
+  }
+
   /** Null unless the action is a reported one, and this run of it has a question. */
   public static @Nullable Objection of(Action action, Run run) {
     return action.isReported() && run.isDone() && !run.answer().isEmpty()
@@ -38,6 +79,7 @@ public record Objection(String subject, String detail, List<Change> wrong) {
 
   /** Stands for the question that is an answer. */
   public static String mark(String answer) {
-    return Long.toHexString(Hashes.of(0, answer));
+    String met = answer.isEmpty() ? null : Json.read(answer, Objection.class).met;
+    return met != null ? met : Long.toHexString(Hashes.of(0, answer));
   }
 }

@@ -55,6 +55,7 @@ public record Sync(
    * @param parents the rows that its rows refer to
    * @param beganMicros when the transaction began, if that is known
    * @param dropped by the ids of its parents' tables, the slots that they had lost by then
+   * @param ruled with no derivation tried yet, and no children
    */
   public record Entry(
       long number,
@@ -69,7 +70,9 @@ public record Sync(
       List<RowName> parents,
       @Nullable Long beganMicros,
       @Nullable List<Alias> aliases,
-      @Nullable Map<Long, List<Integer>> dropped) {}
+      @Nullable Map<Long, List<Integer>> dropped,
+      @Nullable Ruled ruled,
+      @Nullable Sources sources) {}
 
   /**
    * A name by which later entries' parents may mean a row that an entry has written.
@@ -86,7 +89,10 @@ public record Sync(
   public record Ended(String effect, int attempt, Outcome outcome, Synced.@Nullable Step undo) {
     public static Ended of(Synced.Step step, Outcome outcome) {
       return new Ended(
-          step.effect(), step.attempt(), outcome, outcome.isCarriedOut() ? step : null);
+          step.effect(),
+          step.attempt(),
+          outcome,
+          outcome.isCarriedOut() ? step.withoutValues() : null);
     }
   }
 

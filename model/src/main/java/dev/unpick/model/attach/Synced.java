@@ -25,5 +25,18 @@ public record Synced(
     Sync.@Nullable Mark reached) {
   /** To make something stand in the database, or to end that, once for each key. */
   public record Step(
-      String effect, int attempt, long repair, String key, boolean ends, Attached.Stands what) {}
+      String effect, int attempt, long repair, String key, boolean ends, Attached.Stands what) {
+    Step withoutValues() {
+      return what.values() == null
+          ? this
+          : new Step(
+              effect,
+              attempt,
+              repair,
+              key,
+              ends,
+              new Attached.Stands(
+                  what.journal(), what.number(), what.part(), what.last(), null, List.of()));
+    }
+  }
 }

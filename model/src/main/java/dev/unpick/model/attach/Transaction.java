@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspect why it is asked about whatever the cells hold, if it is
  * @param as set by a decision
  * @param vouched with it: the {@linkplain Objection#mark mark} of the question that it answered
+ * @param ruled null if release 0.6.0 or an earlier one recorded it
  */
 public record Transaction(
     String db,
@@ -25,17 +26,26 @@ public record Transaction(
     List<RowChange> rows,
     @Nullable Objection suspect,
     @Nullable Recast as,
-    @Nullable String vouched) {
+    @Nullable String vouched,
+    @Nullable Ruled ruled) {
+  /** The number of one that stands for no transaction, and only carries a question. */
+  public static final long NOTICE = 0;
+
+  public static Transaction notice(long journal, Objection question) {
+    return new Transaction(
+        Attached.KEY, journal, NOTICE, 0, 0, true, List.of(), question, null, null, null);
+  }
+
   /**
    * The changes to the input, for a decision that recasts it. The answer is that of the run which
    * was asked about.
    */
   public static String recasting(ObjectNode given, String answer) {
     if (given.size() != 1
-        || !List.of("changes", "adds", "rows").contains(given.path("as").asText())) {
+        || !List.of("changes", "adds", "rows", "rules").contains(given.path("as").asText())) {
       throw new IllegalArgumentException(
           "A database's transaction takes only the input {\"as\": \"changes\"}, {\"as\":"
-              + " \"adds\"} or {\"as\": \"rows\"}");
+              + " \"adds\"}, {\"as\": \"rows\"} or {\"as\": \"rules\"}");
     }
     return Json.write(given.deepCopy().put("vouched", Objection.mark(answer)));
   }
@@ -53,7 +63,7 @@ public record Transaction(
       }
     }
     return new Transaction(
-        db, journal, number, xid, part, last, updates, suspect, Recast.ADDS, vouched);
+        db, journal, number, xid, part, last, updates, suspect, Recast.ADDS, vouched, null);
   }
 
   /** Refuses an order about an action whose transaction has parts that are still to come. */

@@ -167,9 +167,15 @@ public record Cluster(
     var catalog = new Catalog();
     for (ServiceSpec spec : services) {
       List<Service> matches =
-          spec.attached() != null
-              ? List.of(Attached.service(spec.name()))
-              : provided.stream().filter(service -> service.name().equals(spec.name())).toList();
+          provided.stream().filter(service -> service.name().equals(spec.name())).toList();
+      if (spec.attached() != null) {
+        matches =
+            List.of(
+                matches.stream()
+                    .filter(Attached::is)
+                    .findAny()
+                    .orElseGet(() -> Attached.service(spec.name())));
+      }
       if (spec.rolledBack() != null) {
         matches = List.of(Service.named(spec.name()).build());
       }

@@ -9,6 +9,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.attach.Attached;
+import dev.unpick.model.attach.Sending;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.node.auth.Credentials;
@@ -18,24 +19,32 @@ import dev.unpick.node.replica.Groups;
 import java.util.List;
 import java.util.TreeMap;
 
-/** The one endpoint of an attached database's adapter. */
+/** The endpoints of an attached database's adapter and installer. */
 record AttachRoutes(Catalog catalog, Groups groups, Credentials credentials) {
   void mount(Routes routes) {
     routes.post("/v1/attached/:service", Permission.OPERATE, this::sync);
+    routes.get("/v1/attached/:service", Permission.OPERATE, this::callees);
+  }
+
+  private Deployment attached(Exchange exchange) {
+    String name = exchange.path("service");
+    return catalog
+        .find(name)
+        .filter(found -> Attached.is(found.service()))
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    Problem.NOT_FOUND,
+                    "The cluster file's services lack {name: %.63s, attached: true}"
+                        .formatted(name)));
+  }
+
+  private Sending.Callees callees(Exchange exchange) {
+    return Schemas.callees(catalog, attached(exchange));
   }
 
   private Synced sync(Exchange exchange) {
-    String name = exchange.path("service");
-    Deployment service =
-        catalog
-            .find(name)
-            .filter(found -> Attached.is(found.service()))
-            .orElseThrow(
-                () ->
-                    new RefusedException(
-                        Problem.NOT_FOUND,
-                        "The cluster file's services lack {name: %.63s, attached: true}"
-                            .formatted(name)));
+    Deployment service = attached(exchange);
     Sync sync = exchange.body(Sync.class);
     var receipts = new TreeMap<Long, List<Receipt>>();
     for (Sync.Entry entry : sync.entries()) {

@@ -1,15 +1,20 @@
 package dev.unpick.node.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.unpick.client.wire.Schema;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.attach.Attached;
+import dev.unpick.model.attach.Sending;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
+import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Table;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** Describes services to their clients. */
@@ -29,6 +34,22 @@ public final class Schemas {
                         identity.may(Permission.READ, service.name()),
                         handler -> shows(identity, handler)))
             .toList());
+  }
+
+  /** The handlers that an attached database may call. */
+  public static Sending.Callees callees(Catalog catalog, Deployment database) {
+    var callees = new TreeMap<String, Sending.Callee>();
+    for (Deployment service : catalog.services()) {
+      for (String name : service.latestVersions().keySet()) {
+        Endpoint<?> endpoint = requireNonNull(service.latest(name)).endpoint();
+        if (database.outputsOf(Attached.TRANSACTION).mayCall(service.name(), name)) {
+          callees.put(
+              endpoint.toString(),
+              new Sending.Callee(endpoint.keyField(), JsonSchemas.of(endpoint.input())));
+        }
+      }
+    }
+    return new Sending.Callees(callees);
   }
 
   static boolean shows(Identity identity, Handler<?> handler) {

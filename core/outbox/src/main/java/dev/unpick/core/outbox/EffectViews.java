@@ -109,9 +109,10 @@ public final class EffectViews {
     return book.parked();
   }
 
-  /** The last repair that has changed an effect. */
+  /** The last repair that has changed an effect, or 0. */
   public long repairOf(EffectId id) {
-    return book.get(id).listings.getLast().repair();
+    List<Entry.Listing> all = book.get(id).listings;
+    return all.isEmpty() ? 0 : all.getLast().repair();
   }
 
   public boolean wasLastChangedBy(EffectId id, long repair) {

@@ -1,6 +1,7 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.Settings;
+import dev.unpick.model.attach.Attached;
 import java.util.List;
 
 /** Saves an entry with all that follows from its stage: queue, statuses, counts and result. */
@@ -32,7 +33,7 @@ record Filing(
             && stage != Stage.WITHHELD
             && stage != Stage.BEHIND
             && stage != Stage.WAITING
-            && !entry.listings.isEmpty()
+            && (!entry.listings.isEmpty() || mendsADatabase(entry))
             && (operation == null || !operation.pending);
     boolean imminent =
         unanswered
@@ -73,6 +74,11 @@ record Filing(
             && entry.decisions.isEmpty()
             && !Results.isYetToRun(entry);
     book.save(entry);
+  }
+
+  /** Live work there has an effect only where it has read what a repair has yet to undo. */
+  private static boolean mendsADatabase(Entry entry) {
+    return entry.wanted != null && entry.wanted.kind().equals(Attached.EFFECT);
   }
 
   private static boolean mayEndSoon(Entry entry) {

@@ -87,13 +87,16 @@ public final class Aftermath {
     return all;
   }
 
+  /** Whether it is an undo whose repair may have been lost here. */
+  public boolean isLostUndo(Sync.Entry entry) {
+    return entry.principal().isEmpty()
+        && entry.micros() <= stored.get().foundAt
+        && entry.number() > stored.get().knownThrough;
+  }
+
   public void follow(Sync.Entry entry) {
     State state = stored.get();
-    if (!entry.principal().isEmpty()
-        || entry.part() > 0
-        || entry.micros() > state.foundAt
-        || entry.number() <= state.knownThrough
-        || state.undos > MOST_UNDOS) {
+    if (!isLostUndo(entry) || entry.part() > 0 || state.undos > MOST_UNDOS) {
       return;
     }
     String rows =

@@ -2,7 +2,6 @@ package dev.unpick.core.attach;
 
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
@@ -13,7 +12,6 @@ import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.model.store.Tables;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +38,7 @@ public final class ConfirmedUndos {
   }
 
   public void add(Synced.Step step, Sync.Mark reached, long now) {
-    String place = prefix(step.what().journal(), reached.number()) + step.effect();
+    String place = JournalPlaces.of(step.what().journal(), reached.number()) + step.effect();
     byPlace.put(place, new Confirmed(place, now, step));
   }
 
@@ -55,17 +53,10 @@ public final class ConfirmedUndos {
         break;
       }
       var effect = EffectId.parse(undo.step.effect());
-      if (!kept && !undo.step.ends()) {
+      if (!kept && !undo.step.ends() && undo.step.repair() != 0) {
         var question =
             new Question.Key(undo.step.repair(), Question.Kind.STEPS_LOST, parts.service().name());
-        parts
-            .questions()
-            .add(
-                question,
-                effect.action(),
-                undo.step.what().as() == null
-                    ? "Its reinstatement is lost"
-                    : "Its replacement is lost");
+        parts.questions().add(question, effect.action(), lossOf(undo.step.what()));
       } else if (!kept && outbox.views().wasLastChangedBy(effect, undo.step.repair())) {
         var author = new Control.Author(Attached.PRINCIPAL, LOST, "");
         String repair = Json.write(Map.of("repair", undo.step.repair()));
@@ -79,18 +70,14 @@ public final class ConfirmedUndos {
     return after(sync.journal(), lostAfter).stream().map(Confirmed::step).toList();
   }
 
+  private static String lossOf(Attached.Stands what) {
+    if (what.values() != null) {
+      return "The values that its rules had given it are lost";
+    }
+    return what.ofCommit() ? "Its reinstatement is lost" : "Its replacement is lost";
+  }
+
   private List<Confirmed> after(long journal, long number) {
-    return byPlace.scan(bound(journal, number + 1), bound(journal + 1, 0), PAGE).stream()
-        .map(StateTable.Found::value)
-        .toList();
-  }
-
-  /** Keys are stored as JSON. */
-  private static byte[] bound(long journal, long number) {
-    return Staging.tagged(TAG, ('"' + prefix(journal, number)).getBytes(StandardCharsets.UTF_8));
-  }
-
-  private static String prefix(long journal, long number) {
-    return "%016x%016x".formatted(journal, number);
+    return JournalPlaces.after(byPlace, TAG, journal, number, PAGE);
   }
 }

@@ -62,6 +62,31 @@ public final class Traces {
     lastUndoMicros = staging.register(Spaces.ATTACHED, Tables.Attached.LAST_UNDO, Codec.NUMBER, 0L);
   }
 
+  /** The cells of a row that are known, or null if the row is absent or has never been shown. */
+  @Nullable List<CellChange> held(RowName row) {
+    Known found = known.get(row);
+    return found == null ? null : found.cells;
+  }
+
+  /** Adds the cells of a row that have never changed. */
+  void learn(RowChange seen) {
+    Known earlier = known.get(seen.row());
+    List<CellChange> old = earlier == null ? List.of() : earlier.cells;
+    var cells = new TreeMap<Integer, CellChange>();
+    seen.cells().forEach(cell -> cells.put(cell.slot(), cell));
+    old.forEach(cell -> cells.put(cell.slot(), cell));
+    if (cells.size() > old.size()) {
+      known.put(
+          seen.row(),
+          new Known(
+              seen.table(),
+              seen.id(),
+              seen.key(),
+              List.copyOf(cells.values()),
+              earlier == null ? null : earlier.setBy));
+    }
+  }
+
   /** An entry's rows, after those that they refer to, as the database then held them. */
   public List<RowChange> withParents(Sync.Entry entry) {
     var rows = new ArrayList<>(parentsOf(entry));
@@ -129,8 +154,7 @@ public final class Traces {
         return new Objection(
             service + "." + row.table() + (inserts ? "" : "." + back.getFirst().column()),
             "In %s %s it brought back %s, which a repair had undone. It may have read that before"
-                .formatted(row.table(), row.key(), what),
-            List.of());
+                .formatted(row.table(), row.key(), what));
       }
     }
     return straddle(entry);
@@ -145,8 +169,7 @@ public final class Traces {
         return new Objection(
             service + "." + parent.table(),
             "It wrote a row that refers to %s %s, which was still wrong when it began"
-                .formatted(parent.table(), parent.key()),
-            List.of());
+                .formatted(parent.table(), parent.key()));
       }
     }
     return null;
@@ -159,7 +182,7 @@ public final class Traces {
   }
 
   /** Call it for each entry, once that is recorded. */
-  public void follow(Sync.Entry entry, long horizon) {
+  void follow(Sync.Entry entry, long horizon) {
     boolean undoes = entry.principal().isEmpty();
     for (RowChange row : undoes ? entry.rows() : List.<RowChange>of()) {
       Known before = known.get(row.row());

@@ -6,6 +6,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.attach.Sending;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The context of one run. It changes nothing: all that the handler does ends up in a {@link Run}.
  */
-final class Execution implements Context {
+final class Execution implements Context, Sending.Calls {
   private final Catalog catalog;
   private final Deployment service;
   private final KeyReader keys;
@@ -293,22 +294,32 @@ final class Execution implements Context {
 
   @Override
   public <I extends Record> void call(String name, Endpoint<I> endpoint, I input) {
-    require(calls.size() < Limits.CALLS, "calls", Limits.CALLS);
     Deployment target = catalog.serviceOrThrow(endpoint.service());
     if (!catalog.trustsDeclarations()) {
       target.requireKeyField(endpoint);
     }
+    call(
+        name,
+        target.name(),
+        endpoint.name(),
+        keys.read(endpoint, input),
+        Inputs.write(target, endpoint, input));
+  }
+
+  @Override
+  public void call(String name, String callee, String handler, String key, String input) {
+    require(calls.size() < Limits.CALLS, "calls", Limits.CALLS);
     var call =
         new Call(
             label(name),
-            target.name(),
-            endpoint.name(),
-            keys.read(endpoint, input),
-            output(Inputs.write(target, endpoint, input)),
+            catalog.serviceOrThrow(callee).name(),
+            handler,
+            key,
+            output(input),
             calls.size());
     if (calls.putIfAbsent(call.identity(), call) != null) {
       throw new IllegalArgumentException(
-          "This action already has a call named " + name + " to " + endpoint);
+          "This action already has a call named " + name + " to " + callee + "." + handler);
     }
   }
 

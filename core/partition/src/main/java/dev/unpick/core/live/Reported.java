@@ -7,6 +7,8 @@ import dev.unpick.core.attach.Aftermath;
 import dev.unpick.core.attach.ConfirmedUndos;
 import dev.unpick.core.attach.ExpiringTables;
 import dev.unpick.core.attach.Lag;
+import dev.unpick.core.attach.RuleCheck;
+import dev.unpick.core.attach.SentRows;
 import dev.unpick.core.attach.StepQueue;
 import dev.unpick.core.attach.Traces;
 import dev.unpick.core.outbox.Outbox;
@@ -38,6 +40,7 @@ import dev.unpick.model.attach.Objection;
 import dev.unpick.model.attach.Recast;
 import dev.unpick.model.attach.RowChange;
 import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Ruled;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.model.attach.Transaction;
@@ -45,6 +48,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.CommitTime;
 import dev.unpick.model.store.Spaces;
@@ -92,6 +96,9 @@ public final class Reported {
   private final Register<Progress> stored;
   private final Traces traces;
   private final StepQueue steps;
+  private final RuleCheck rules;
+  private final SentRows sent;
+  private final Outbox outbox;
   private final ExpiringTables expiring;
   private final ConfirmedUndos confirmed;
   private final Aftermath aftermath;
@@ -130,6 +137,9 @@ public final class Reported {
             .register(Spaces.ATTACHED, Tables.Attached.REPORTED, Codec.json(Progress.class), none);
     expiring = new ExpiringTables(parts.staging());
     traces = new Traces(parts.service().name(), parts.staging(), expiring);
+    this.outbox = outbox;
+    rules = new RuleCheck(parts, traces, expiring);
+    sent = new SentRows(parts.service().name(), parts.staging(), expiring);
     confirmed = new ConfirmedUndos(parts, outbox, expiring);
     aftermath = new Aftermath(parts);
     steps = new StepQueue(outbox);
@@ -148,6 +158,12 @@ public final class Reported {
     return !stored.get().detached && stored.get().enforced < revocations;
   }
 
+  /** Whether work that read a wrong value before its undo may have yet to be recorded. */
+  public boolean trailsItsUndos() {
+    Progress at = stored.get();
+    return !at.detached && at.reached != null && at.number < at.reached.number();
+  }
+
   public void submit(long ticket, Command.Report report, long now) {
     if (report.adapter().isAmong(parts.revocations().current()::isBlocked)) {
       parts
@@ -162,6 +178,7 @@ public final class Reported {
       return;
     }
     if (sync.lostAfter() != null) {
+      sent.lostAfter(sync.journal(), sync.lostAfter());
       parts.post().respond(ticket, state(sync, now));
       return;
     }
@@ -217,10 +234,18 @@ public final class Reported {
   public void tick(long now) {
     steps.tick(now);
     aftermath.tick();
+    sent.tick(question -> ask(question, now));
     expiring.tick(repairs.standing().horizon());
     if (pending != null && pending.deadline < now) {
       answer(pending, null, now);
     }
+  }
+
+  private boolean ask(Objection question, long now) {
+    var origin = Origin.Request.reported(Attached.PRINCIPAL, List.of());
+    var notice = Transaction.notice(stored.get().journal, question);
+    Runner.Task task = task(origin, Attached.TRANSACTION, notice, List.of());
+    return run(task, now, lookups.new Reader(_ -> {}), now) instanceof Runner.Committed;
   }
 
   /** Records as much as it can. The adapter sends the rest again. */
@@ -251,7 +276,7 @@ public final class Reported {
           run(
               task(origin, Attached.BASELINE, baseline, List.of()),
               fresh.getFirst().micros() - 1,
-              request,
+              request.reader,
               now);
       if (!(outcome instanceof Runner.Committed)) {
         return outcome;
@@ -262,13 +287,16 @@ public final class Reported {
       if (entry.number() != was.number + 1) {
         return null;
       }
+      boolean followed = !aftermath.isLostUndo(entry);
       if (!entry.principal().isEmpty()) {
-        Runner.Outcome outcome = record(entry, request, now);
+        var recording = new Recording(entry, request, now);
+        Runner.Outcome outcome = recording.record();
         if (!(outcome instanceof Runner.Committed)) {
           return outcome;
         }
+        followed = recording.followed;
       }
-      traces.follow(entry, repairs.standing().horizon());
+      rules.follow(entry, followed, repairs.standing().horizon());
       aftermath.follow(entry);
       stored.set(was.after(entry));
     }
@@ -288,7 +316,9 @@ public final class Reported {
     var met = new HashSet<Slot>();
     var unknown = new ArrayList<RowChange>();
     for (Sync.Entry entry : entries) {
-      for (RowChange row : entry.principal().isEmpty() ? List.<RowChange>of() : entry.rows()) {
+      var rows = new ArrayList<>(entry.principal().isEmpty() ? List.of() : entry.rows());
+      rows.addAll(RuleCheck.sourcesOf(entry).seen());
+      for (RowChange row : rows) {
         boolean isNew = !page(row, 0).exists() && met.add(new Slot(row.row(), -1));
         for (CellChange cell : row.cells()) {
           isNew |=
@@ -307,83 +337,126 @@ public final class Reported {
     return parts.rows().get(CellTable.Page.of(row.row(), slot).ref());
   }
 
-  private Runner.Outcome record(Sync.Entry entry, Pending request, long now) {
-    List<Receipt> cited = request.report.receipts().getOrDefault(entry.number(), List.of());
-    long lifetime = Limits.RECEIPT_LIFETIME.toNanos() / 1000;
-    boolean valid =
-        cited.stream()
-            .allMatch(
-                receipt ->
-                    Math.max(now, parts.clock().read()) - receipt.clock() <= lifetime
-                        && parts.catalog().hasTable(receipt.partition(), receipt.row().table()));
-    Runner.Outcome outcome =
-        valid
-            ? run(entry, cited, traces.relapse(entry, repairs.standing().horizon()), request, now)
-            : null;
-    if (outcome == null
-        || (outcome instanceof Runner.Refused it && it.problem() == Problem.STALE_RECEIPT)) {
-      String why =
-          "It cited a receipt that a repair had overtaken, or that was too old or not valid";
-      outcome = run(entry, List.of(), new Objection("", why, List.of()), request, now);
-    }
-    if (outcome instanceof Runner.Committed(Action action) && hasSlipped(action, entry)) {
-      followUps.accept(Ruling.Verdict.retry(new ActionId(parts.id(), action.position())));
-    }
-    return outcome;
-  }
+  /** Makes the action of one transaction. */
+  private final class Recording {
+    private final Sync.Entry entry;
+    private final Pending request;
+    private final long now;
+    private final RuleCheck.Checked checked;
 
-  /** Whether a repair has looked for it in vain, as after a failover that lost the block. */
-  private boolean hasSlipped(Action action, Sync.Entry entry) {
-    Revocations revocations = parts.revocations().current();
-    return revocations.revokes(parts.service().name(), action)
-        || (repairs.isOpen()
-            && new Caller(entry.principal(), entry.via()).isAmong(revocations::isBlocked)
-            && !isBehind(parts.revocations().version()));
-  }
+    /** Whether the action has the transaction's rows. */
+    boolean followed = true;
 
-  private Runner.Outcome run(
-      Sync.Entry entry,
-      List<Receipt> cited,
-      @Nullable Objection suspect,
-      Pending request,
-      long now) {
-    try {
-      return run(entry, traces.withParents(entry), cited, suspect, request, now);
-    } catch (Refusal e) {
-      if (e.problem() != Problem.HANDLER_FAILED) {
-        throw e;
+    Recording(Sync.Entry entry, Pending request, long now) {
+      this.entry = entry;
+      this.request = request;
+      this.now = now;
+      checked = rules.check(entry);
+    }
+
+    Runner.Outcome record() {
+      List<Receipt> cited = request.report.receipts().getOrDefault(entry.number(), List.of());
+      long lifetime = Limits.RECEIPT_LIFETIME.toNanos() / 1000;
+      boolean valid =
+          cited.stream()
+              .allMatch(
+                  receipt ->
+                      Math.max(now, parts.clock().read()) - receipt.clock() <= lifetime
+                          && parts.catalog().hasTable(receipt.partition(), receipt.row().table()));
+      Objection suspect =
+          checked.suspect() != null
+              ? checked.suspect()
+              : traces.relapse(entry, repairs.standing().horizon());
+      Runner.Outcome outcome = valid ? attempt(cited, suspect) : null;
+      if (outcome == null
+          || (outcome instanceof Runner.Refused it && it.problem() == Problem.STALE_RECEIPT)) {
+        String why =
+            "It cited a receipt that a repair had overtaken, or that was too old or not valid";
+        outcome = attempt(List.of(), new Objection("", why));
       }
-      // The database's journal has its rows, so it can be undone all the same.
-      var why = new Objection("", "Its rows could not be followed. " + e.getMessage(), List.of());
-      return run(entry, List.of(), cited, why, request, now);
+      if (outcome instanceof Runner.Committed(Action action)) {
+        var id = new ActionId(parts.id(), action.position());
+        sendValues(action);
+        if (!action.run().calls().isEmpty()) {
+          sent.add(stored.get().journal, entry.number(), id, checked.ruled().sends(), now);
+        }
+        if (hasSlipped(action)) {
+          followUps.accept(Ruling.Verdict.retry(id));
+        }
+      }
+      return outcome;
+    }
+
+    /** Its other effects stand for what the database has done already. */
+    private void sendValues(Action action) {
+      for (Run.Effect effect : action.run().effects()) {
+        if (effect.name().equals(Attached.VALUES)) {
+          Run run = action.run();
+          var alone =
+              new Run(
+                  run.status(),
+                  run.input(),
+                  run.answer(),
+                  run.reads(),
+                  run.writes(),
+                  run.calls(),
+                  List.of(effect),
+                  run.serials());
+          outbox.requested(action.with(alone), 0, false, now);
+        }
+      }
+    }
+
+    /** Whether a repair has looked for it in vain, as after a failover that lost the block. */
+    private boolean hasSlipped(Action action) {
+      Revocations revocations = parts.revocations().current();
+      return revocations.revokes(parts.service().name(), action)
+          || (repairs.isOpen()
+              && new Caller(entry.principal(), entry.via()).isAmong(revocations::isBlocked)
+              && !isBehind(parts.revocations().version()));
+    }
+
+    /** If its calls are what fails, the report is refused, and they wait until they can be made. */
+    private Runner.Outcome attempt(List<Receipt> cited, @Nullable Objection suspect) {
+      try {
+        followed = true;
+        return attempt(traces.withParents(entry), checked.ruled(), cited, suspect);
+      } catch (Refusal e) {
+        if (e.problem() != Problem.HANDLER_FAILED) {
+          throw e;
+        }
+        followed = false;
+        // The database's journal has its rows, so it can be undone all the same.
+        var why = new Objection("", "Its rows could not be followed. " + e.getMessage());
+        return attempt(List.of(), checked.ruled().with(List.of()), cited, why);
+      }
+    }
+
+    private Runner.Outcome attempt(
+        List<RowChange> rows, Ruled ruled, List<Receipt> cited, @Nullable Objection suspect) {
+      var input =
+          new Transaction(
+              Attached.KEY,
+              stored.get().journal,
+              entry.number(),
+              entry.xid(),
+              entry.part(),
+              entry.last(),
+              rows,
+              suspect,
+              null,
+              null,
+              ruled);
+      var origin = Origin.Request.reported(entry.principal(), entry.via());
+      Runner.Task task = task(origin, Attached.TRANSACTION, input, cited);
+      // A history that is lost may have made its calls already.
+      boolean again = !ruled.sends().isEmpty() && entry.micros() <= parts.loss().foundAt();
+      return run(again ? task.onceMore() : task, entry.micros(), request.reader, now);
     }
   }
 
-  private Runner.Outcome run(
-      Sync.Entry entry,
-      List<RowChange> rows,
-      List<Receipt> cited,
-      @Nullable Objection suspect,
-      Pending request,
-      long now) {
-    var input =
-        new Transaction(
-            Attached.KEY,
-            stored.get().journal,
-            entry.number(),
-            entry.xid(),
-            entry.part(),
-            entry.last(),
-            rows,
-            suspect,
-            null,
-            null);
-    var origin = Origin.Request.reported(entry.principal(), entry.via());
-    return run(task(origin, Attached.TRANSACTION, input, cited), entry.micros(), request, now);
-  }
-
-  private Runner.Outcome run(Runner.Task task, long micros, Pending request, long now) {
-    Runner.Outcome outcome = runner.runAt(task, request.reader, Math.min(micros, now), now);
+  private Runner.Outcome run(Runner.Task task, long micros, Lookups.Reader reader, long now) {
+    Runner.Outcome outcome = runner.runAt(task, reader, Math.min(micros, now), now);
     if (outcome instanceof Runner.Committed(Action action) && !action.run().answer().isEmpty()) {
       parts.listings().askLive(action.position());
     }
@@ -438,7 +511,8 @@ public final class Reported {
       }
       taken.add(step);
       boolean asAdds = !step.ends() && step.what().as() == Recast.ADDS;
-      boolean undoes = asAdds || (step.ends() && step.what().as() == null);
+      boolean undoes = asAdds || (step.ends() && step.what().ofCommit());
+      chars += step.what().values() == null ? 0 : Json.write(step.what()).length();
       Action action =
           undoes ? parts.history().live(EffectId.parse(step.effect()).action().position()) : null;
       if (action != null) {

@@ -370,7 +370,7 @@ final class CoordinatorClient {
             parts.history().firstClock(),
             pinClock(now),
             outbox.awaitedResults(),
-            outbox.unanswered(),
+            outbox.unanswered() + (reported != null && reported.trailsItsUndos() ? 1 : 0),
             followUpsTaken.get(),
             verdicts,
             drafts,

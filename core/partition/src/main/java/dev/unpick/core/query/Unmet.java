@@ -19,7 +19,7 @@ record Unmet(Status status, boolean stands) {
       return null;
     }
     var action = new ActionId(evidence.parts.id(), revised.action().position());
-    for (String name : List.of(Attached.COMMIT, Attached.RECAST)) {
+    for (String name : List.of(Attached.COMMIT, Attached.RECAST, Attached.VALUES)) {
       Status status = evidence.outbox.views().unmet(new EffectId(action, name));
       if (status != null) {
         return new Unmet(status, name.equals(Attached.COMMIT) == revised.current().isCancelled());

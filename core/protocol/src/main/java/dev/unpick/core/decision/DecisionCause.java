@@ -1,6 +1,7 @@
 package dev.unpick.core.decision;
 
 import dev.unpick.model.Enums;
+import dev.unpick.model.attach.Objection;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.view.DecisionGroup.Option;
 import java.util.List;
@@ -62,7 +63,9 @@ public enum DecisionCause {
           "replace",
           "With the input {\"as\": \"changes\"}, columns that it saved unchanged are repaired. With"
               + " {\"as\": \"adds\"}, its changes to numbers also count as differences. With"
-              + " {\"as\": \"rows\"}, the rows that it updated stand whole, as it left them.");
+              + " {\"as\": \"rows\"}, the rows that it updated stand whole, as it left them. With"
+              + " {\"as\": \"rules\"}, each derived column that it wrote gets the result of its"
+              + " rule.");
   private static final Option UNDO =
       new Option(
           "undo",
@@ -142,7 +145,8 @@ public enum DecisionCause {
   }
 
   String question(String subject) {
-    return question.formatted(subject.isEmpty() ? "a value" : subject);
+    String ofRules = this == WRONG_ROW ? Objection.question(subject) : null;
+    return ofRules != null ? ofRules : question.formatted(subject.isEmpty() ? "a value" : subject);
   }
 
   public List<Option> options() {

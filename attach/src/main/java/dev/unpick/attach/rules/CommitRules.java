@@ -1,0 +1,222 @@
+package dev.unpick.attach.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.attach.journal.Commit;
+import dev.unpick.attach.journal.Edit;
+import dev.unpick.attach.journal.Image;
+import dev.unpick.attach.journal.Layout;
+import dev.unpick.attach.journal.TableRules;
+import dev.unpick.attach.journal.Values;
+import dev.unpick.model.attach.CellChange;
+import dev.unpick.model.attach.Derivation;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Rule;
+import dev.unpick.model.attach.Ruled;
+import dev.unpick.model.attach.Sending;
+import dev.unpick.model.attach.Shape;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the cells with rules that one commit wrote, and the rows that it sends. */
+public final class CommitRules {
+  /** All that it did with a row. */
+  private static final class Written {
+    final @Nullable Image before;
+    final Set<Integer> slots = new HashSet<>();
+    Edit last;
+    boolean inserted;
+
+    /** It is a row that only got this key. */
+    boolean moved;
+
+    Written(Edit first) {
+      before = first.before();
+      last = first;
+    }
+
+    void add(Edit edit) {
+      last = edit;
+      if (edit.before() == null) {
+        inserted = true;
+        moved = edit.isMove();
+      }
+      for (Layout.Column column : edit.layout().columns()) {
+        if (!edit.isUpdate() || edit.how(column) != CellChange.How.SAW) {
+          slots.add(column.slot());
+        }
+      }
+    }
+
+    boolean changes(Shape.Column column) {
+      return inserted
+          || !Objects.equals(
+              requireNonNull(before).get(column.slot()),
+              requireNonNull(last.after()).get(column.slot()));
+    }
+
+    @Nullable String value(Shape.Column column) {
+      return last.layout().reported(requireNonNull(last.after()), column.slot());
+    }
+  }
+
+  private record Place(long layout, String column) {}
+
+  private record Ranked(int rank, Derivation derivation) {}
+
+  private final Function<String, @Nullable Layout> tables;
+  private final Map<Place, Optional<Integer>> places = new HashMap<>();
+  private final List<Rule> rules = new ArrayList<>();
+  private final List<Ranked> derivations = new ArrayList<>();
+  private final Map<Long, Sending> sends = new LinkedHashMap<>();
+
+  private CommitRules(Function<String, @Nullable Layout> tables) {
+    this.tables = tables;
+  }
+
+  /**
+   * No derivation has been tried yet.
+   *
+   * @param rulesOf gives the rules of a layout
+   * @param tables gives the layout that a name had at the commit's time
+   */
+  public static Ruled of(
+      Commit commit,
+      Function<Layout, @Nullable TableRules> rulesOf,
+      Function<String, @Nullable Layout> tables) {
+    var rows = new LinkedHashMap<RowName, Written>();
+    for (Edit edit : commit.isUndo() ? List.<Edit>of() : commit.edits()) {
+      if (rulesOf.apply(edit.layout()) != null && edit.layout().hasKey()) {
+        rows.computeIfAbsent(edit.row(), _ -> new Written(edit)).add(edit);
+      }
+    }
+    var found = new CommitRules(tables);
+    for (Written row : rows.values()) {
+      TableRules own = requireNonNull(rulesOf.apply(row.last.layout()));
+      if (row.last.after() != null) {
+        own.derive().forEach(rule -> found.derive(rule, row));
+        if (own.send() != null && row.inserted && !row.moved) {
+          found.send(own.send(), row.last);
+        }
+      }
+    }
+    found.derivations.sort(Comparator.comparingInt(Ranked::rank));
+    return new Ruled(
+        found.derivations.isEmpty() ? List.of() : found.rules,
+        found.derivations.stream().map(Ranked::derivation).toList(),
+        List.copyOf(found.sends.values()));
+  }
+
+  private void derive(TableRules.Derive written, Written row) {
+    Layout layout = row.last.layout();
+    Integer place =
+        places
+            .computeIfAbsent(
+                new Place(layout.id(), written.column()), _ -> resolve(written, layout))
+            .orElse(null);
+    if (place == null || !row.slots.contains(rules.get(place).column().slot())) {
+      return;
+    }
+    Rule rule = rules.get(place);
+    Image after = requireNonNull(row.last.after());
+    var joined = new ArrayList<Derivation.Joined>();
+    boolean readsParent = false;
+    boolean isNew = row.changes(rule.column());
+    for (Rule.Table table : rule.others()) {
+      List<Integer> slots =
+          table.children()
+              ? layout.body().key()
+              : table.link().stream().map(Shape.Column::slot).toList();
+      boolean refers = slots.stream().allMatch(slot -> after.get(slot) != null);
+      joined.add(
+          new Derivation.Joined(
+              refers && !table.children() ? List.of(Values.key(after, slots)) : List.of(),
+              refers
+                  ? slots.stream()
+                      .map(slot -> requireNonNull(layout.reported(after, slot)))
+                      .toList()
+                  : List.of()));
+      readsParent |= !table.children();
+      isNew |= table.children() || table.link().stream().anyMatch(row::changes);
+    }
+    // A save of the whole row repeats the value, whatever the parent holds by now.
+    if (isNew || !readsParent) {
+      String key = row.last.row().key();
+      derivations.add(
+          new Ranked(
+              written.rank(),
+              new Derivation(
+                  place, key, joined, row.value(rule.column()), Derivation.Fit.UNKNOWN, null)));
+    }
+  }
+
+  /** Empty if a table or a column is missing, as it can be after a change that no trigger saw. */
+  private Optional<Integer> resolve(TableRules.Derive rule, Layout own) {
+    var joins = new ArrayList<>(List.of(new TableRules.Join(own.name(), false, List.of())));
+    joins.addAll(rule.joins());
+    var resolved = new ArrayList<Rule.Table>();
+    for (TableRules.Join join : joins) {
+      Layout table = resolved.isEmpty() ? own : tables.apply(join.table());
+      List<String> names =
+          rule.value()
+              .columns()
+              .filter(it -> join.table().equals(it.table()))
+              .map(it -> requireNonNull(it.text()))
+              .distinct()
+              .toList();
+      List<Shape.Column> read = table == null ? null : table.cells(names);
+      List<Shape.Column> link =
+          table == null ? null : (join.children() ? table : own).cells(join.link());
+      if (table == null || read == null || link == null) {
+        return Optional.empty();
+      }
+      resolved.add(new Rule.Table(join.table(), table.generation(), join.children(), read, link));
+    }
+    List<Shape.Column> target = own.cells(List.of(rule.column()));
+    if (target == null) {
+      return Optional.empty();
+    }
+    rules.add(
+        new Rule(
+            target.getFirst(),
+            requireNonNull(own.column(target.getFirst().slot())).scale(),
+            rule.value(),
+            resolved));
+    return Optional.of(rules.size() - 1);
+  }
+
+  private void send(Sending.Target target, Edit edit) {
+    Layout layout = edit.layout();
+    var values = new TreeMap<String, String>();
+    int chars = 0;
+    boolean whole = true;
+    for (Layout.Column column : layout.columns()) {
+      String value = requireNonNull(edit.after()).get(column.slot());
+      if (value != null
+          && target.members().stream().anyMatch(it -> it.column().equals(column.name()))) {
+        values.put(column.name(), value);
+        chars += value.length();
+        whole &= !Values.isAbridged(value);
+      }
+    }
+    sends
+        .computeIfAbsent(
+            layout.id(),
+            _ -> new Sending(layout.name(), layout.generation(), target, new ArrayList<>()))
+        .rows()
+        .add(
+            new Sending.Row(
+                edit.row().key(), whole && chars <= Sending.MOST_CHARS ? values : null));
+  }
+}

@@ -1,0 +1,74 @@
+package dev.unpick.attach.rules;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.unpick.model.Json;
+import dev.unpick.model.Mistakes;
+import dev.unpick.terminal.CommandFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules as a person has written them.
+ *
+ * @param derive by {@code table.column}, an expression
+ * @param send by table
+ */
+public record RuleFile(@Nullable Map<String, String> derive, @Nullable Map<String, Send> send) {
+  private static final ObjectMapper YAML =
+      YAMLMapper.builder()
+          .annotationIntrospector(
+              Json.MAPPER.getDeserializationConfig().getAnnotationIntrospector())
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
+          .build();
+
+  /**
+   * Where a table's rows go.
+   *
+   * @param to as {@code service.handler}
+   * @param input by the handler's member, a column
+   */
+  public record Send(String to, Map<String, String> input) {}
+
+  public Map<String, String> derived() {
+    return Objects.requireNonNullElse(derive, Map.of());
+  }
+
+  public Map<String, Send> sent() {
+    return Objects.requireNonNullElse(send, Map.of());
+  }
+
+  public static RuleFile read(Path file) {
+    try {
+      return parse(Files.readAllBytes(file));
+    } catch (NoSuchFileException e) {
+      throw new CommandFailure("There is no file " + file, e);
+    } catch (IOException | CommandFailure e) {
+      throw new CommandFailure(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  public static RuleFile parse(byte[] yaml) throws IOException {
+    try {
+      if (YAML.readTree(yaml).isMissingNode()) {
+        throw new CommandFailure("It is empty. To have no rules, write {}");
+      }
+      return Objects.requireNonNullElse(
+          YAML.readValue(yaml, RuleFile.class), new RuleFile(null, null));
+    } catch (JsonProcessingException e) {
+      throw new CommandFailure(Mistakes.IN_SETTINGS.explain(e), e);
+    }
+  }
+}

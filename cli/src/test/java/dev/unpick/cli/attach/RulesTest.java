@@ -1,0 +1,344 @@
+package dev.unpick.cli.attach;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.attach.rules.UnsentRows;
+import dev.unpick.attach.setup.Installation;
+import dev.unpick.lab.attach.Billing;
+import dev.unpick.lab.attach.ShopSql;
+import dev.unpick.model.view.CellName;
+import dev.unpick.model.view.Why;
+import dev.unpick.terminal.CommandFailure;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a rule explains is worked out again. Everything else stands. */
+class RulesTest extends WithRules {
+  private static final String BAD_TEA = ShopSql.triplePrice("tea");
+
+  @Test
+  void moneyWaitsForTheAnswer_andWhyLeadsFromTheInvoiceToTheAgent() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    orderAndBill("a", "tea", "jam");
+    shop.revoke("bot");
+    assertThat(shop.rows("bills")).containsExactly("(a,a,a,150)");
+    assertThat(paid()).isEqualTo(Map.of("a", 350L));
+    assertThat(groups()).isEqualTo(Map.of("+explained", 2L));
+    Why why = shop.inspect().why(new CellName("billing", "invoices", "a/a", "total"), null);
+    assertThat(why.steps().getLast().affected().action().principal()).isEqualTo("bot");
+    assertThat(why.steps()).hasSize(4);
+    keepAll();
+    assertThat(paid()).isEqualTo(Map.of("a", 150L));
+  }
+
+  @Test
+  void aCopyGetsTheValueOfItsOwnTime() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    run("web", order("a", "tea"));
+    run("buyer", ShopSql.setPrice("tea", 120));
+    run("web", order("b", "tea"));
+    shop.revoke("bot");
+    assertThat(List.of(total("a"), total("b"))).containsExactly("100", "120");
+  }
+
+  @Test
+  void whatARuleDoesNotGiveStands_inAGroupOfItsOwn() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    run("web", order("a", "tea"));
+    run(
+        "web",
+        "insert into orders values ('b'); insert into lines values ('b', 0, 'tea', 1, 270);"
+            + ShopSql.total("b"));
+    run("clerk", ShopSql.address("a"));
+    shop.revoke("bot");
+    assertThat(total("b")).isEqualTo("270");
+    assertThat(groups())
+        .isEqualTo(
+            Map.of(
+                "+explained",
+                1L,
+                "+unexplained:shop.lines.pence",
+                1L,
+                "+beside:shop.orders.address",
+                1L));
+  }
+
+  @Test
+  void aValueThatFitsByChanceCanBeKeptAsItWas() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    run("web", order("a", "tea") + ShopSql.bill("a"));
+    shop.revoke("bot");
+    shop.decide("replace", shop.asked("wrong-row").getFirst(), "{\"as\": \"rows\"}");
+    assertThat(total("a")).isEqualTo("300");
+    assertThat(groups()).isEmpty();
+    assertThat(shop.unpick.receivers().sent(Billing.CHARGE)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "delete from lines where n = 1",
+        "update lines set ord = 'b' where n = 1",
+        "insert into lines values ('a', 7, 'jam', 5, 50)",
+        "update lines set qty = qty + 9 where ord = 'a' and n = 1",
+        "update lines set qty = null where n = 1"
+      })
+  void aSumHasTheRowsThatShouldBeThere_thoughTheyAreOlderThanTheJournal(String damage)
+      throws Exception {
+    open(
+        ShopSql.SCHEMA + CATALOGUE + order("a", "tea", "jam", "jam") + order("b", "tea"),
+        ShopSql.RULES);
+    shop.as("bot", damage);
+    run("clerk", ShopSql.oneMore("a") + ShopSql.total("b"));
+    shop.revoke("bot");
+    assertThat(List.of(total("a"), total("b"))).containsExactly("300", "100");
+    keepAll();
+  }
+
+  @Test
+  void aTotalMayComeBeforeItsLines_orBeKeptByAdding() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    run(
+        "web",
+        "insert into orders values ('a', 'a', null, 600); insert into lines values ('a', 0, 'tea',"
+            + " 2, 300)");
+    run(
+        "web",
+        "insert into lines values ('a', 1, 'tea', 1, 300); update orders set total = total + 300"
+            + " where id = 'a'");
+    shop.revoke("bot");
+    assertThat(total("a")).isEqualTo("300");
+  }
+
+  @Test
+  void arithmeticIsPostgresqls_andATextIsCopied() throws Exception {
+    String make =
+        """
+        insert into "Sales" select %1$d, p.id, 3, p.name, round(3 * p.price * (1 - r.off), 2), -p.price * 0.175
+        from shop.products p, rates r where p.id = 1;
+        update "Sales" set rate = 'std' where id = %1$d
+        """;
+    open(
+        """
+        create schema shop; grant usage on schema shop to public;
+        create table shop.products (id bigint primary key, name varchar(20), price numeric(8, 3));
+        create table rates (id text primary key, off numeric);
+        create table "Sales" (id int primary key, product int references shop.products, qty int, name text,
+          "Net" numeric, tax numeric(8, 2), rate text references rates);
+        insert into shop.products values (1, 'Tea', 2.345); insert into rates values ('std', 0.15);
+        """,
+        """
+        derive:
+          '"Sales"."Net"': ROUND(qty * shop.products.price * (1 - coalesce(rates.off, 0)), 2)
+          '"Sales".tax': -shop.products.price * .175
+          '"Sales".name': shop.products.name
+        """);
+    shop.as("bot", "update shop.products set name = 'Junk', price = 99");
+    run("web", make.formatted(1));
+    shop.revoke("bot");
+    run("web", make.formatted(2));
+    assertThat(shop.rows("\"Sales\""))
+        .containsExactly("(1,1,3,Tea,5.98,-0.41,std)", "(2,1,3,Tea,5.98,-0.41,std)");
+    keepAll();
+  }
+
+  @Test
+  void aLongValueIsNotCopiedFromItsDigest() throws Exception {
+    open(
+        "create table a (id int primary key, t text); create table b (id int primary key, a int"
+            + " references a, t text);insert into a values (1, repeat('x', 200))",
+        "derive: {b.t: a.t}");
+    shop.as("bot", "update a set t = 'short'");
+    run("web", "insert into b select 1, id, t from a");
+    shop.revoke("bot");
+    assertThat(shop.admin.texts("select t from b")).containsExactly("short");
+    assertThat(groups()).containsOnlyKeys("+unexplained:shop.b.t");
+  }
+
+  @Test
+  void aRevokedBillIsRefunded_andOnlyInsertsSend() throws Exception {
+    open();
+    orderAndBill("a", "tea");
+    run("web", order("b", "jam"));
+    shop.as("bot", ShopSql.bill("b"));
+    run("clerk", "update bills set id = 'renamed' where id = 'a'");
+    run("clerk", "update bills set pence = 1 where id = 'renamed'");
+    run("clerk", "delete from bills where id = 'renamed'");
+    run("clerk", ShopSql.bill("a") + "delete from bills where id = 'a'");
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("a", 100L, "b", 50L));
+    shop.revoke("bot");
+    assertThat(paid()).isEqualTo(Map.of("a", 100L, "b", 0L));
+  }
+
+  @Test
+  void theRowsThatWaitToBeSentCanBeListed() throws Exception {
+    open();
+    orderAndBill("a", "tea");
+    shop.settle();
+    long recorded = shop.admin.number("select max(last) from unpick.journal");
+    orderAndBill("b", "tea");
+    assertThat(UnsentRows.after(shop.own(), recorded)).containsExactly("bills b");
+  }
+
+  @Test
+  void aBillingRunInSeveralPartsIsSentAndPutRight() throws Exception {
+    open(
+        ShopSql.SCHEMA + "insert into orders select n, n, null, 5 from generate_series(1, 1200) n",
+        ShopSql.RULES);
+    shop.as("bot", "update orders set total = 7");
+    run("biller", "insert into bills select id, customer, id, total from orders");
+    shop.revoke("bot");
+    keepAll();
+    assertThat(shop.admin.texts("select distinct pence from bills")).containsExactly("5");
+    assertThat(paid()).hasSize(1200).allSatisfy((_, pence) -> assertThat(pence).isEqualTo(5));
+  }
+
+  @Test
+  void aSumOfTooManyRowsStands_andIsAskedAbout() throws Exception {
+    open(
+        ShopSql.SCHEMA
+            + CATALOGUE
+            + "insert into orders values ('a'); insert into lines select 'a', n, 'tea', 1, 100 from"
+            + " generate_series(0, 600) n",
+        ShopSql.RULES);
+    shop.as("bot", "update lines set pence = 1 where n = 600");
+    run("clerk", ShopSql.total("a"));
+    shop.revoke("bot");
+    assertThat(total("a")).isEqualTo("60001");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "null, null, 1 | customer is null",
+        "'a/b', 'a', 1 | no /",
+        "'a', 'a', null | pence is null",
+        "repeat('x', 20000), 'a', 1 | over 10000 characters"
+      })
+  void aRowThatCannotBeSentIsAskedAbout_andHoldsUpNoOther(String values, String cause)
+      throws Exception {
+    open();
+    run("web", order("a", "tea"));
+    run("biller", "insert into bills values ('bad', %s);".formatted(values) + ShopSql.bill("a"));
+    shop.settle();
+    assertThat(groups()).containsOnlyKeys("+unsent:shop.bills");
+    assertThat(shop.asked("wrong-row").getFirst().detail()).contains("bills bad").contains(cause);
+    assertThat(paid()).isEqualTo(Map.of("a", 100L));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          `derive: {lines.pence: items.price}` | items has no column price. It has: sku, pence
+          `derive: {line.pence: items.pence}` | There is no table line
+          `derive: {pence: items.pence}` | TABLE.COLUMN
+          `derive: {lines.n: items.pence}` | primary key
+          `derive: {lines.sku: lines.note}` | foreign key
+          `derive: {lines.pence: items.pence / 2}` | A division is not exact
+          `derive: {lines.pence: items.pence +}` | is no SQL expression
+          `derive: {lines.pence: "items.pence; drop table items"}` | is no SQL expression
+          `derive: {lines.pence: "'unclosed"}` | is no SQL expression
+          `derive: {lines.pence: abs(items.pence)}` | It cannot have abs
+          `derive: {lines.pence: 1e999999999 * qty}` | all of its digits
+          `derive: {lines.pence: 5}` | It reads no column
+          `derive: {lines.pence: lines.note}` | Only integers and numerics
+          `derive: {lines.note: items.pence}` | Its type is text
+          `derive: {odd.weight: odd.n * 2}` | double precision
+          `derive: {odd.n: odd.twice}` | is generated
+          `derive: {odd.n: items.pence}` | 2 foreign keys
+          `derive: {keyless.n: keyless.m}` | it has no primary key
+          `derive: {bills.pence: items.pence}` | No foreign key joins bills and items
+          `derive: {orders.total: lines.pence}` | must be inside a sum
+          `derive: {lines.pence: sum(items.pence)}` | A sum must name
+          `derive: {orders.total: sum(sum(lines.qty))}` | inside another
+          `derive: {orders.total: sum(distinct lines.qty)}` | It cannot have
+          `derive: {orders.total: sum(lines.qty) filter (where true)}` | It cannot have
+          `derive: {orders.total: sum(bills.pence)}` | Create an index on bills (ord)
+          `derive: {lines.qty: pence, lines.pence: qty}` | depends on itself
+          `derive: {lines.pence: }` | derive
+          `derives: {}` | derives is not a setting
+          `send: {bills: {to: billing.bil, input: {}}}` | may call: [billing.bill]
+          `send: {bills: {to: billing.bill, input: {customer: customer}}}` | billing.bill needs order
+          `send: {bills: {to: billing.bill, input: {who: customer}}}` | takes no who
+          `send: {bills: {to: billing.bill, input: {customer: id, order: ord, pence: id}}}` | pence is of the type integer
+          `send: {bills: {input: {}}}` | to
+          `# nothing` | To have no rules
+          """)
+  void aMistakenRuleGetsAMessageThatNamesTheCause(String rules, String cause) throws Exception {
+    open(
+        ShopSql.SCHEMA
+            + """
+            create table keyless (n int, m int);
+            create table odd (id int primary key, n int, weight float8, twice int generated always as (n * 2) stored,
+              a text references items, b text references items)
+            """,
+        "{}");
+    assertThatThrownBy(() -> compile(rules))
+        .isInstanceOf(CommandFailure.class)
+        .hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "alter table lines rename qty to quantity",
+        "alter table bills drop customer cascade",
+        "alter table bills alter pence type text",
+        "alter table bills rename to invoices",
+        "alter table bills set unlogged",
+        "alter table bills drop constraint bills_pkey",
+        "drop table bills"
+      })
+  void aMigrationThatWouldEndARuleIsRefused_untilTheRuleIsGone(String migration) throws Exception {
+    open();
+    assertThatThrownBy(() -> shop.admin.script(migration))
+        .hasMessageContaining("The rules of Unpick need");
+    install("{}");
+    shop.admin.script(migration);
+  }
+
+  @Test
+  void aColumnThatHasGainedPlacesIsRoundedToThose() throws Exception {
+    open(ShopSql.SCHEMA + CATALOGUE, "derive: {lines.pence: items.pence * 0.125}");
+    run("web", order("a", "jam"));
+    shop.admin.script("alter table lines alter pence type numeric(12, 2)");
+    shop.as("bot", BAD_TEA);
+    run(
+        "web",
+        "insert into lines select 'a', 1, sku, 1, pence * 0.125 from items where sku = 'tea'");
+    shop.revoke("bot");
+    assertThat(shop.admin.texts("select pence from lines order by n"))
+        .containsExactly("50.00", "12.50");
+  }
+
+  @Test
+  void rulesOutlastOtherMigrationsAndInstallations() throws Exception {
+    open();
+    shop.admin.script("alter table lines alter pence type bigint, drop note, add gift bool");
+    Installation.install(shop.own(), "shop", List.of("pool"), List.of());
+    shop.as("bot", BAD_TEA);
+    orderAndBill("a", "tea");
+    shop.revoke("bot");
+    keepAll();
+    assertThat(paid()).isEqualTo(Map.of("a", 100L));
+    Installation.remove(shop.own());
+    shop.as("clerk", ShopSql.oneMore("a"));
+    assertThat(shop.admin.texts("select tgname from pg_trigger where not tgisinternal")).isEmpty();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.unpick.core.attach;
+
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.Json;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Rule;
+import dev.unpick.model.attach.Sources;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Every summed row that has ever been under a parent. No repair changes these lists, so a sum finds
+ * a row again whose delete is undone.
+ */
+final class Children {
+  private record Family(RowName parent, long table) {}
+
+  /** It stops growing at one more than {@link Rule#MOST_CHILDREN}. */
+  private record Listed(List<String> keys) {}
+
+  private final StateTable<Family, Listed> lists;
+
+  Children(Staging staging) {
+    lists =
+        staging.table(
+            Spaces.ATTACHED,
+            Tables.Attached.CHILDREN,
+            family -> Json.write(family).getBytes(StandardCharsets.UTF_8),
+            Codec.json(Listed.class));
+  }
+
+  List<String> of(RowName parent, long table) {
+    Listed listed = lists.get(new Family(parent, table));
+    return listed == null ? List.of() : listed.keys;
+  }
+
+  /** Returns the children that a list had already. */
+  Set<RowName> add(List<Sources.Link> links) {
+    var grown = new LinkedHashMap<Family, Set<String>>();
+    var listed = new LinkedHashSet<RowName>();
+    for (Sources.Link link : links) {
+      var family = new Family(link.parent(), link.child().table());
+      Set<String> keys =
+          grown.computeIfAbsent(family, _ -> new LinkedHashSet<>(of(family.parent, family.table)));
+      if (keys.size() > Rule.MOST_CHILDREN
+          || of(family.parent, family.table).contains(link.child().key())) {
+        listed.add(link.child());
+      } else {
+        keys.add(link.child().key());
+      }
+    }
+    grown.forEach(
+        (family, keys) -> {
+          if (keys.size() > of(family.parent, family.table).size()) {
+            lists.put(family, new Listed(List.copyOf(keys)));
+          }
+        });
+    return listed;
+  }
+}

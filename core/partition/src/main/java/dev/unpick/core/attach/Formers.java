@@ -1,0 +1,55 @@
+package dev.unpick.core.attach;
+
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.attach.CellChange;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.model.store.Tables;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the rows that rules read held before their last undos. A transaction may have read that. */
+final class Formers {
+  private static final int MOST_KEPT = 4;
+
+  /**
+   * A row before one undo.
+   *
+   * @param cells those that the undo changed, or null if the row was absent
+   */
+  record Former(long number, long micros, @Nullable List<CellChange> cells) {}
+
+  private record Kept(long micros, List<Former> all) {}
+
+  private final StateTable<RowName, Kept> byRow;
+
+  Formers(ExpiringTables expiring) {
+    byRow = expiring.table(Tables.Attached.FORMER_ROWS, RowName.class, Kept.class, Kept::micros);
+  }
+
+  /** Oldest first. */
+  List<Former> of(RowName row) {
+    Kept kept = byRow.get(row);
+    return kept == null ? List.of() : kept.all;
+  }
+
+  /** An absent row is null. */
+  void undone(
+      Sync.Entry undo,
+      RowName row,
+      @Nullable List<CellChange> before,
+      @Nullable List<CellChange> after) {
+    List<CellChange> changed =
+        before == null || after == null
+            ? before
+            : before.stream().filter(cell -> !after.contains(cell)).toList();
+    var all = new ArrayList<>(of(row));
+    all.add(new Former(undo.number(), undo.micros(), changed));
+    byRow.put(
+        row,
+        new Kept(
+            undo.micros(),
+            List.copyOf(all.subList(Math.max(0, all.size() - MOST_KEPT), all.size()))));
+  }
+}

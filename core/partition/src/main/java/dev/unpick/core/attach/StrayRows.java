@@ -1,0 +1,87 @@
+package dev.unpick.core.attach;
+
+import dev.unpick.core.history.Rows;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.Cells;
+import dev.unpick.model.attach.CellChange;
+import dev.unpick.model.attach.CellTable;
+import dev.unpick.model.attach.RowChange;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The rows that the database has changed in a way that the cells here have not followed, as by the
+ * undo of a repair that a restore has lost. The cells are then not the right ones, so no rule may
+ * take values from them until the two agree again.
+ */
+final class StrayRows {
+  private final Traces traces;
+  private final Rows pages;
+
+  /** With the entry that showed it. */
+  private final StateTable<RowName, Long> marked;
+
+  StrayRows(Staging staging, Traces traces, Rows pages) {
+    this.traces = traces;
+    this.pages = pages;
+    marked =
+        staging.table(
+            Spaces.ATTACHED,
+            Tables.Attached.STRAY_ROWS,
+            row -> Keys.of(CellTable.Page.of(row, 0).ref()),
+            Codec.NUMBER);
+  }
+
+  void mark(RowName row, long entry) {
+    marked.put(row, entry);
+  }
+
+  /** The rows that a transaction did not find as the journal had left them. */
+  Set<RowName> changedUnseen(List<RowChange> rows) {
+    var met = new HashSet<RowName>();
+    var changed = new HashSet<RowName>();
+    for (RowChange row : rows) {
+      List<CellChange> held = met.add(row.row()) ? traces.held(row.row()) : null;
+      for (CellChange cell : held == null ? List.<CellChange>of() : row.cells()) {
+        CellChange was = HeldRows.find(held, cell.slot());
+        if (was != null
+            && row.op() != RowChange.Op.INSERT
+            && !CellChange.areSame(was.before(), cell.before())) {
+          changed.add(row.row());
+        }
+      }
+    }
+    return changed;
+  }
+
+  boolean has(RowName row) {
+    if (marked.get(row) != null && agrees(row)) {
+      marked.put(row, null);
+    }
+    return marked.get(row) != null;
+  }
+
+  private boolean agrees(RowName row) {
+    List<CellChange> held = traces.held(row);
+    return held == null
+        ? !CellTable.isPresent(page(row, 0))
+        : CellTable.isPresent(page(row, 0))
+            && held.stream()
+                .allMatch(
+                    cell ->
+                        CellChange.areSame(
+                            cell.before(),
+                            CellTable.valueOf(page(row, cell.slot()), cell.place())));
+  }
+
+  private Cells page(RowName row, int slot) {
+    return pages.get(CellTable.Page.of(row, slot).ref());
+  }
+}

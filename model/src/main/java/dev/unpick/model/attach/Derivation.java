@@ -1,0 +1,40 @@
+package dev.unpick.model.attach;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * That a transaction wrote a cell which has a rule.
+ *
+ * @param rule its place in {@link Ruled#rules}
+ * @param joined for each of the rule's {@linkplain Rule#others other tables}
+ * @param written what the transaction left in the cell
+ * @param held with {@link Fit#DIFFERS}, what the rule gave from the database's own values
+ */
+public record Derivation(
+    int rule,
+    String key,
+    List<Joined> joined,
+    @Nullable String written,
+    Fit fit,
+    @Nullable String held) {
+  /** Whether the rule explains what was written. */
+  public enum Fit {
+    /** It gave that value from what the database held. */
+    COUNTS,
+    DIFFERS,
+    /** It has not been tried, or could not be. */
+    UNKNOWN
+  }
+
+  /**
+   * The rows of one other table: a parent, or all that have ever been children.
+   *
+   * @param link the values of the foreign key. Empty if one of them is null
+   */
+  public record Joined(List<String> keys, List<String> link) {}
+
+  public Derivation with(List<Joined> rows, Fit found, @Nullable String result) {
+    return new Derivation(rule, key, rows, written, found, result);
+  }
+}

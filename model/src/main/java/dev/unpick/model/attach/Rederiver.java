@@ -1,0 +1,164 @@
+package dev.unpick.model.attach;
+
+import dev.unpick.model.Hashes;
+import dev.unpick.sdk.Context;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows a transaction's rules once its rows are applied: works its derived cells out from the
+ * right values, and makes the calls of its sent rows.
+ */
+final class Rederiver implements Evaluation.Rows {
+  /** One cell of the database. */
+  record Cell(RowName row, int slot) {}
+
+  /** What a person is to be asked about, and why. */
+  record Trouble(String subject, String detail) {}
+
+  private final CellTable cells;
+  private final Context context;
+  private final Findings findings;
+  private final Set<RowName> written = new HashSet<>();
+
+  /** By row and column's name. */
+  private final Map<RowName, Map<String, Evaluation.Result>> changed = new HashMap<>();
+
+  /** The cells that get another value than the transaction gave them. */
+  final List<Attached.Derived> values = new ArrayList<>();
+
+  /** The cells for which a rule counts. */
+  final Set<Cell> explained = new HashSet<>();
+
+  @Nullable Trouble unexplained;
+  @Nullable Trouble unsent;
+
+  /** Of what it has read in other rows than the transaction's. No recast changes that. */
+  long read;
+
+  Rederiver(CellTable cells, Context context, Findings findings) {
+    this.cells = cells;
+    this.context = context;
+    this.findings = findings;
+  }
+
+  void run(Transaction transaction, Ruled ruled) {
+    for (RowChange row :
+        ruled.derivations().isEmpty() ? List.<RowChange>of() : transaction.rows()) {
+      if (row.op() != RowChange.Op.REFER) {
+        written.add(row.row());
+      }
+    }
+    for (Derivation derivation : ruled.derivations()) {
+      derive(ruled.rules().get(derivation.rule()), derivation, transaction.as());
+    }
+    ruled.sends().forEach(sending -> sending.rows().forEach(row -> send(sending, row)));
+  }
+
+  private void derive(Rule rule, Derivation derivation, @Nullable Recast as) {
+    var row = new RowName(rule.own().id(), derivation.key());
+    if (!isPresent(row)) {
+      return;
+    }
+    Evaluation.Result right =
+        derivation.fit() == Derivation.Fit.UNKNOWN
+            ? null
+            : Evaluation.of(rule, derivation, this).orElse(null);
+    boolean counts = derivation.fit() == Derivation.Fit.COUNTS;
+    if (right != null && as != Recast.ROWS && (counts || as == Recast.RULES)) {
+      CellTable.Slot slot = cells.new RightRow(context, row).slot(rule.column());
+      boolean isRight = rule.agrees(slot.get(), right.text());
+      // Unpick has only the digest of a long value, so it cannot copy that.
+      if (isRight || !CellChange.isDigest(right.text())) {
+        explained.add(new Cell(row, rule.column().slot()));
+        if (!isRight) {
+          slot.set(right.text());
+          put(rule, derivation, right);
+        }
+        return;
+      }
+    }
+    String held = counts ? derivation.written() : derivation.held();
+    if (right == null || !rule.agrees(held, right.text())) {
+      doubt(rule, derivation, right);
+    }
+  }
+
+  private void put(Rule rule, Derivation derivation, Evaluation.Result right) {
+    var row = new RowName(rule.own().id(), derivation.key());
+    String text = CellChange.unmarked(right.text());
+    values.add(new Attached.Derived(row, rule.column().slot(), text));
+    changed
+        .computeIfAbsent(row, _ -> new HashMap<>())
+        .put(rule.column().name(), new Evaluation.Result(text));
+    findings.value(named(rule, derivation), rule.column(), derivation.written(), right.text());
+  }
+
+  /** A rule that could not be tried is no finding by itself, but names those that there are. */
+  private void doubt(Rule rule, Derivation derivation, Evaluation.@Nullable Result right) {
+    if (derivation.fit() != Derivation.Fit.UNKNOWN) {
+      String shown = right == null ? derivation.written() : right.text();
+      findings.value(named(rule, derivation), rule.column(), derivation.written(), shown);
+    }
+    if (unexplained == null) {
+      unexplained =
+          new Trouble(
+              rule.target(),
+              "What it wrote to %s of %s stands, since %s"
+                  .formatted(
+                      rule.target(),
+                      derivation.key(),
+                      derivation.fit() == Derivation.Fit.DIFFERS
+                          ? "its rule does not count for it. What the rule reads was wrong"
+                          : "its rule cannot be worked out there"));
+    }
+  }
+
+  private static RowChange named(Rule rule, Derivation derivation) {
+    return new RowChange(
+        rule.own().name(), rule.own().id(), derivation.key(), RowChange.Op.UPDATE, List.of());
+  }
+
+  private void send(Sending sending, Sending.Row row) {
+    String obstacle = "its values have over %d characters".formatted(Sending.MOST_CHARS);
+    if (row.values() != null) {
+      var right = new HashMap<>(row.values());
+      changed
+          .getOrDefault(new RowName(sending.id(), row.key()), Map.of())
+          .forEach((column, value) -> right.compute(column, (_, _) -> value.text()));
+      obstacle = sending.send((Sending.Calls) context, row.key(), right);
+    }
+    if (obstacle != null) {
+      String detail = "%s %s was not sent: %s".formatted(sending.table(), row.key(), obstacle);
+      unsent =
+          unsent == null
+              ? new Trouble(sending.table(), detail)
+              : new Trouble(unsent.subject, "%.2000s".formatted(unsent.detail + ". " + detail));
+    }
+  }
+
+  @Override
+  public boolean isPresent(RowName row) {
+    boolean present = cells.new RightRow(context, row).isPresent();
+    note(row, Boolean.toString(present));
+    return present;
+  }
+
+  @Override
+  public Optional<Evaluation.Result> get(RowName row, Shape.Column column) {
+    CellTable.Slot slot = cells.new RightRow(context, row).slot(column);
+    String text = slot.get();
+    note(row, String.valueOf(text));
+    return Optional.of(new Evaluation.Result(text));
+  }
+
+  private void note(RowName row, String value) {
+    read = written.contains(row) ? read : Hashes.of(read, value);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.unpick.model.attach;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that a transaction inserted in a table, each of which is one call. */
+public record Sending(String table, long id, Target target, List<Row> rows) {
+  /** Of the values that one row sends. */
+  public static final int MOST_CHARS = 10_000;
+
+  /** A handler, and how a row becomes its input. */
+  public record Target(String service, String handler, String keyField, List<Member> members) {}
+
+  /** A member of the input. */
+  public record Member(String name, String column, Type type, boolean required) {}
+
+  /** What a member takes. */
+  public enum Type {
+    TEXT,
+    NUMBER,
+    FLAG
+  }
+
+  /**
+   * One row as the transaction left it.
+   *
+   * @param values by column, without the nulls. Null if they are too long
+   */
+  public record Row(String key, @Nullable Map<String, String> values) {}
+
+  /** The handlers that an attached database may call, by {@code service.handler}. */
+  public record Callees(Map<String, Callee> handlers) {}
+
+  /** Its input is a JSON Schema. */
+  public record Callee(String keyField, JsonNode input) {}
+
+  /** A handler's context that also takes the input of a call as JSON. */
+  public interface Calls {
+    void call(String name, String service, String handler, String key, String input);
+  }
+
+  /** Makes the call of a row with some values, or says why it cannot. */
+  @Nullable String send(Calls calls, String row, Map<String, String> values) {
+    ObjectNode input = Json.MAPPER.createObjectNode();
+    for (Member member : target.members) {
+      String value = values.get(member.column);
+      BigDecimal number = CellChange.number(value);
+      if (value == null) {
+        if (member.required || member.name.equals(target.keyField)) {
+          return member.column + " is null";
+        }
+      } else if (member.type != Type.NUMBER) {
+        input.set(
+            member.name,
+            member.type == Type.TEXT
+                ? input.textNode(value)
+                : input.booleanNode(value.equals("t")));
+      } else if (number == null || Limits.isTooLong(number)) {
+        return member.column + " is not a finite number, or is too long";
+      } else {
+        input.put(member.name, number);
+      }
+    }
+    String key = input.path(target.keyField).asText();
+    if (key.isEmpty() || key.contains("/") || key.length() > Limits.KEY_CHARS) {
+      return "%s is its key, which needs 1 to %d characters and no /"
+          .formatted(target.keyField, Limits.KEY_CHARS);
+    }
+    calls.call(
+        "%.50s %s".formatted(table, row), target.service, target.handler, key, Json.write(input));
+    return null;
+  }
+}
