@@ -895,8 +895,8 @@ paths:
   /v1/nodes/{node}/join:
     post:
       operationId: joinNode
-      summary: Add a node, and get its cluster file and jars
-      description: For `unpick node join`, which makes the proof from `peers.secret`.
+      summary: Get the cluster file and jars for a new node
+      description: The node becomes a member once it runs. For `unpick node join`, which makes the proof from `peers.secret`.
       x-roles: [operator]
       parameters:
         - $ref: "#/components/parameters/node"

@@ -3,21 +3,29 @@ package dev.unpick.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.client.Operator;
+import dev.unpick.client.UnpickClient;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.Role;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TopologyCache;
 import dev.unpick.node.local.Joining;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.topology.NodeOrders;
+import dev.unpick.storage.file.Folders;
 import dev.unpick.testsupport.Ports;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,6 +103,9 @@ class NodeOrdersTest {
       var joiner = shop.joiner();
       Path file = Files.copy(joiner.file(), machine.resolve("cluster.yaml"));
       int port = joiner.nodeOrThrow("j").port();
+      NodeSpec member = ClusterFile.read(file).nodeOrThrow("j");
+      TopologyCache.save(
+          Files.createDirectories(member.data()), ClusterTopology.NONE.withNode(member.asMember()));
       URI seed = shop.cluster.urls().getFirst();
       BiFunction<Integer, String, Joining> with =
           (at, zone) -> new Joining(machine, seed, "j", "127.0.0.1", null, at, null, zone, "512M");
@@ -102,6 +113,38 @@ class NodeOrdersTest {
       assertThat(with.apply(port, null).join()).isEqualTo(file);
       assertThatThrownBy(with.apply(port + 2, null)::join).hasMessageContaining("--port " + port);
       assertThatThrownBy(with.apply(port, "b")::join).hasMessageContaining("--zone");
+    }
+  }
+
+  @Test
+  void aNodeThatCannotStartIsNoMember_andMayTryOtherOptions(@TempDir Path machine)
+      throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "").start();
+        UnpickClient client = shop.client();
+        var taken = new ServerSocket(Ports.reserve(), 1, InetAddress.getLoopbackAddress())) {
+      Operator operator = client.operator(shop.token("olga", Role.OPERATOR));
+      Files.createSymbolicLink(machine.resolve("secrets"), shop.cluster.secrets());
+      URI seed = shop.cluster.urls().getFirst();
+      int peerPort = Ports.reserve();
+      IntFunction<Joining> on =
+          port -> new Joining(machine, seed, "j", "127.0.0.1", null, port, peerPort, null, null);
+
+      Cluster unfit = ClusterFile.read(on.apply(taken.getLocalPort()).join());
+      assertThatThrownBy(() -> Node.start(unfit, "j", Shop.SERVICES, () -> {}))
+          .hasMessageContaining("" + taken.getLocalPort());
+      Thread.sleep(2000);
+      assertThat(operator.nodes().join().node("j")).isEmpty();
+
+      for (int round = 0; round < 2; round++) {
+        Cluster fit = ClusterFile.read(on.apply(Ports.reserve()).join());
+        try (var _ = Node.start(fit, "j", Shop.SERVICES, () -> {})) {
+          StoredCluster.await(
+              "it is a member", () -> operator.nodes().join().node("j").isPresent());
+        }
+        operator.removeNode("j", "It is to move").join();
+        StoredCluster.await("it is gone", () -> operator.nodes().join().node("j").isEmpty());
+        Folders.delete(fit.nodeOrThrow("j").data());
+      }
     }
   }
 

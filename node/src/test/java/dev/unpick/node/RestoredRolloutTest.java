@@ -79,7 +79,9 @@ class RestoredRolloutTest {
       assertThat(known.stamp().isAfter(ClusterTopology.NONE.stamp())).isTrue();
       assertThat(new LocalRollout(emptied, emptied.nodeOrThrow("n1")).bars(1, known)).isTrue();
       new LocalRollout(edited, node).keepUp(known, () -> {});
-      assertThat(new LocalRollout(edited, node).started()).isEqualTo(edited);
+      var restarted = new LocalRollout(edited, node);
+      assertThat(restarted.started().connectors()).isEqualTo(next.connectors());
+      assertThat(restarted.trouble()).isPresent();
 
       try (var _ = RolloutTest.run(Files.writeString(next.file(), next.source()), "n1")) {
         StoredCluster.await("the nodes", () -> TopologyCache.read(node.data()).version() > 0);

@@ -31,7 +31,6 @@ import dev.unpick.node.deploy.LocalRollout;
 import dev.unpick.node.deploy.Uploader;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.storage.file.Folders;
-import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -197,7 +196,7 @@ class RolloutTest {
   }
 
   @Test
-  void aMachinesOwnFilesWinOnceTheyChange_andTheDeploymentIsThenWithdrawn() throws Exception {
+  void onceThereIsADeploymentOnlyAnotherChangesWhatANodeRuns() throws Exception {
     try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
       Cluster own = shop.cluster;
       NodeSpec node = own.nodeOrThrow("n1");
@@ -206,20 +205,22 @@ class RolloutTest {
       new LocalRollout(own, node).keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
       assertThat(Fingerprint.of(new LocalRollout(own, node).started().jars()))
           .isEqualTo(rollout.release());
+      assertThat(new LocalRollout(own, node).trouble()).isEmpty();
 
       String mail =
           "\nconnectors: {post: {type: smtp, host: localhost, port: 1, from: a@example.com}}\n";
-      Cluster halfEdited =
-          ClusterFile.parse(own.file(), (Files.readString(own.file()) + mail).getBytes(UTF_8));
-      assertThat(whyPassedOver(halfEdited, node)).contains("jars from before");
-
+      assertPassedOver(
+          ClusterFile.parse(own.file(), (Files.readString(own.file()) + mail).getBytes(UTF_8)),
+          node);
       Cluster edited = withFee(own, 70);
-      var later = new LocalRollout(edited, node);
-      later.keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
-      assertThat(later.code().stage()).isEqualTo(NodeReport.Stage.OVERRIDDEN);
-      later.keepUp(ClusterTopology.NONE, () -> {});
-      assertThat(later.started()).isEqualTo(edited);
-      assertThat(new LocalRollout(own, node).started()).isEqualTo(own);
+      assertPassedOver(edited, node);
+
+      new LocalRollout(edited, node)
+          .keepUp(ClusterTopology.NONE.withRollout(rolloutOf(2, edited, node)), () -> {});
+      var restarted = new LocalRollout(edited, node);
+      assertThat(Fingerprint.of(restarted.started().jars()))
+          .isEqualTo(Fingerprint.of(edited.jars()));
+      assertThat(restarted.trouble()).isEmpty();
     }
   }
 
@@ -238,7 +239,9 @@ class RolloutTest {
       if (byTheLastRelease) {
         Path note = node.data().resolve("deployed.json");
         ObjectNode members = Json.read(Files.readString(note), ObjectNode.class);
-        Files.writeString(note, Json.write(members.retain("rollout", "replaced")));
+        members.put("missed", false).putArray("pastPieces").add(1);
+        members.withObject("rollout").putArray("replacements").add(1);
+        Files.writeString(note, Json.write(members));
       }
 
       Cluster copied = ClusterFile.parse(shop.cluster.file(), rollout.file().getBytes(UTF_8));
@@ -249,8 +252,8 @@ class RolloutTest {
               .replace("jars: [", "jars: [{path: new.jar, settings: {a: b}}, ");
       Cluster shifted = ClusterFile.parse(shop.cluster.file(), longer.getBytes(UTF_8));
 
-      assertThat(whyPassedOver(shifted, node)).contains("still has the jar with");
-      assertThat(whyPassedOver(copied, node)).contains("still has the jar with");
+      assertPassedOver(shifted, node);
+      assertPassedOver(copied, node);
     }
   }
 
@@ -284,33 +287,6 @@ class RolloutTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aNewDiskRunsTheFilesThatHaveReplacedTheDeploymentElsewhere(boolean startsFirst)
-      throws Exception {
-    try (var shop = new ShopCluster(folder, 3, "jars: [{path: classes, settings: {fee: '0'}}]")) {
-      NodeSpec kept = shop.cluster.nodeOrThrow("n1");
-      NodeSpec wiped = shop.cluster.nodeOrThrow("n2");
-      Rollout rollout = rolloutOfAFee(shop.cluster, kept);
-      rolloutOfAFee(shop.cluster, wiped);
-      var deployed = ClusterTopology.NONE.withRollout(rollout);
-      new LocalRollout(shop.cluster, kept).keepUp(deployed, () -> {});
-      Cluster edited = withFee(shop.cluster, 70);
-      if (startsFirst) {
-        new LocalRollout(edited, wiped).keepUp(deployed, () -> {});
-      }
-
-      var other = new LocalRollout(edited, kept);
-      other.keepUp(deployed, () -> {});
-      var noted = deployed.withRollout(rollout.replacedBy(other.code().ownFiles()));
-      new LocalRollout(edited, wiped).keepUp(noted, () -> {});
-
-      var restarted = new LocalRollout(edited, wiped);
-      assertThat(restarted.started()).isEqualTo(edited);
-      assertThat(restarted.hasMissed(noted)).isFalse();
-    }
-  }
-
   @Test
   void theMachineThatDeploysDoesNotGoBackToItsEarlierFile() throws Exception {
     try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
@@ -319,7 +295,7 @@ class RolloutTest {
       local.takeUp(withFee(shop.cluster, 50));
       local.keepUp(ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node)), () -> {});
 
-      assertThat(whyPassedOver(shop.cluster, node)).contains("from before the last deployment");
+      assertPassedOver(shop.cluster, node);
     }
   }
 
@@ -350,8 +326,7 @@ class RolloutTest {
       Path file = shop.cluster.file();
       String edited = Files.readString(file).replace("fee: '0'", "fee: '0', other: x");
 
-      assertThat(whyPassedOver(ClusterFile.parse(file, edited.getBytes(UTF_8)), node))
-          .contains("setting fee");
+      assertPassedOver(ClusterFile.parse(file, edited.getBytes(UTF_8)), node);
     }
   }
 
@@ -369,8 +344,7 @@ class RolloutTest {
       Cluster last = with.apply(settings.contains("50") ? "fee: '60'" : "fee: '60', added: x");
       local.keepUp(ClusterTopology.NONE.withRollout(rolloutOf(2, last, node)), () -> {});
 
-      assertThat(whyPassedOver(with.apply(settings), node))
-          .contains("from before the last deployment");
+      assertPassedOver(with.apply(settings), node);
     }
   }
 
@@ -439,7 +413,7 @@ class RolloutTest {
   }
 
   @Test
-  void filesThatReplacedOthersAfterADeploymentWin_thoughTheNodeHadNotHeardOfIt() throws Exception {
+  void filesThatWereReplacedByHandGiveWayToNoMissedDeploymentUnasked() throws Exception {
     try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
       NodeSpec node = shop.cluster.nodeOrThrow("n1");
       new LocalRollout(shop.cluster, node).keepUp(ClusterTopology.NONE, () -> {});
@@ -448,8 +422,18 @@ class RolloutTest {
 
       new LocalRollout(edited, node).keepUp(elsewhere, () -> {});
 
-      Cluster started = new LocalRollout(edited, node).started();
-      KnownBug.stillBreaks(() -> assertThat(started).isEqualTo(edited));
+      var local = new LocalRollout(edited, node);
+      local.keepUp(elsewhere, () -> {});
+      assertThat(local.started()).isEqualTo(edited);
+      assertThat(local.code().refusal()).contains("replaced by hand", "unpick deploy");
+      assertThat(local.bars(1, elsewhere)).isTrue();
+
+      Rollout chosen = rolloutOf(2, withFee(shop.cluster, 50), node);
+      local.keepUp(
+          elsewhere.withProposal(new ClusterTopology.Proposal(chosen, Map.of())), () -> {});
+      local.keepUp(elsewhere.withRollout(chosen), () -> {});
+      assertThat(Fingerprint.of(new LocalRollout(edited, node).started().jars()))
+          .isEqualTo(chosen.release());
     }
   }
 
@@ -473,7 +457,7 @@ class RolloutTest {
   }
 
   /** The node must run the deployment, and say why, also after another restart. */
-  private static String whyPassedOver(Cluster own, NodeSpec node) throws IOException {
+  private static void assertPassedOver(Cluster own, NodeSpec node) throws IOException {
     String note = Files.readString(node.data().resolve("deployed.json"));
     Rollout deployed = Json.read(note, AcceptedRollout.class).rollout();
     var first = new LocalRollout(own, node);
@@ -484,7 +468,7 @@ class RolloutTest {
         .allMatch(it -> Fingerprint.of(it.started().jars()) == deployed.release())
         .allMatch(it -> it.started().connectors().isEmpty());
     assertThat(second.trouble()).isEqualTo(first.trouble());
-    return first.trouble().orElseThrow();
+    assertThat(first.trouble().orElseThrow()).contains("Only `unpick deploy` changes it");
   }
 
   private static Cluster withFee(Cluster own, int fee) {

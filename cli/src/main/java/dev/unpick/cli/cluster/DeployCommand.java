@@ -65,8 +65,7 @@ public final class DeployCommand extends ConnectedCommand {
       terminal.progress(progress);
     }
     if (!Objects.equals(release, list.deployed())) {
-      throw new CommandFailure(
-          "Another deployment, or a change to a machine's own jars, has replaced this one");
+      throw new CommandFailure("Another deployment has replaced this one");
     }
     checkServes(Activation.await(terminal, connection));
     terminal.say("Every node that is up has release " + release + ".");

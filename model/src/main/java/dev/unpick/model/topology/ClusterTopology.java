@@ -1,5 +1,7 @@
 package dev.unpick.model.topology;
 
+import static java.util.function.Predicate.not;
+
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -120,7 +122,12 @@ public record ClusterTopology(
         || node(node).filter(it -> it.state() == Member.State.REMOVED).isPresent();
   }
 
-  /** Whether it has lost all record of a node that has joined. */
+  /** Lets a node that was removed join again. */
+  public ClusterTopology forgetting(String name) {
+    return edited(it -> it.removed = removed.stream().filter(not(name::equals)).toList());
+  }
+
+  /** Whether it has no record of a node, which may therefore join. */
   public boolean hasForgotten(String name) {
     return node(name).isEmpty() && !removed.contains(name);
   }

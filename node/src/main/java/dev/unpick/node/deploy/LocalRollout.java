@@ -1,11 +1,9 @@
 package dev.unpick.node.deploy;
 
-import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Hashes;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.config.Cluster;
@@ -21,9 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,11 +39,8 @@ public final class LocalRollout {
   private final List<Long> runningContents;
   private final Cluster started;
 
-  /** Of the machine's own files, at the start. */
-  private final List<Long> ownContents;
-
-  /** The files of the machine from which one deploys have changed before the rollout comes. */
-  private final Set<Long> pastPieces = new HashSet<>();
+  /** Null if it has started with a deployment. */
+  private final @Nullable OwnFiles ownFiles;
 
   private final CompletableFuture<Boolean> restartDue = new CompletableFuture<>();
   private volatile Cluster own;
@@ -55,23 +48,18 @@ public final class LocalRollout {
   /** The one whose file lies over this machine's. */
   private volatile @Nullable Rollout running;
 
-  /** One that this machine's files have changed since. */
-  private volatile @Nullable Rollout outdated;
-
   /** The serials of those that this node checked with the others, and so awaits its turn for. */
   private final Set<Long> checkedInTime = ConcurrentHashMap.newKeySet();
 
   /** The serial of the one that the next start takes up. */
   private volatile long accepted;
 
-  /** The serial of one that it took up late. */
-  private volatile long missed;
-
   /** The serial of one that the cluster has, and that it cannot run. */
   private volatile long refused;
 
   private volatile Optional<String> passedOver;
-  private long saved;
+  private long proposed;
+  private boolean hasNotedOwnFiles;
   private @Nullable Rollout examined;
   private volatile NodeReport.Code code = NodeReport.Code.NONE;
 
@@ -83,24 +71,15 @@ public final class LocalRollout {
     installation = new Installation(own);
     passedOver = AcceptedRollout.whyPassedOver(own, self);
     AcceptedRollout accepted = AcceptedRollout.read(self.data()).orElse(null);
-    if (accepted != null && accepted.holdsFor(own, self.data())) {
+    if (accepted != null) {
       LOG.info(
           "Running the jars, services and connectors that were deployed, and not those in {}",
           own.file());
       running = accepted.rollout();
-      started = unpack(accepted.rollout());
-      saved = passedOver.isPresent() ? accepted.rollout().serial() : 0;
-    } else {
-      outdated = accepted == null ? null : accepted.rollout();
-      started = own;
     }
+    started = accepted == null ? own : unpack(accepted.rollout());
     runningContents = AcceptedRollout.contentsOf(started);
-    ownContents = AcceptedRollout.contentsOf(own);
-    pastPieces.addAll(AcceptedRollout.piecesOf(own).values());
-    if (accepted != null) {
-      pastPieces.addAll(requireNonNullElse(accepted.pastPieces(), Set.of()));
-      missed = Boolean.TRUE.equals(accepted.missed()) ? accepted.rollout().serial() : 0;
-    }
+    ownFiles = accepted == null ? OwnFiles.after(self.data(), runningContents) : null;
   }
 
   /** What the node starts with. */
@@ -147,7 +126,6 @@ public final class LocalRollout {
     Rollout deployed = topology.rollout();
     return deployed != null
         && !isSame(deployed, running)
-        && !overrides(deployed)
         && !checkedInTime.contains(deployed.serial());
   }
 
@@ -165,21 +143,9 @@ public final class LocalRollout {
         && (group != Catalog.COORDINATOR || refused != deployed.serial());
   }
 
-  /** Whether the machine's own files are known to be later, by this node or by another. */
-  private boolean overrides(Rollout rollout) {
-    return isSame(rollout, outdated)
-        || (rollout.isReplacedBy(ownFiles())
-            && (!isSame(rollout, running) || missed == rollout.serial()));
-  }
-
-  private long ownFiles() {
-    return hashOf(ownContents);
-  }
-
-  /** Whether a file has other connectors than were deployed, and is not known to be later. */
+  /** Whether a file has other connectors than were deployed. */
   public static boolean takesConnectorsBack(Cluster own, Rollout rollout, Path data) {
-    return !rollout.isReplacedBy(hashOf(AcceptedRollout.contentsOf(own)))
-        && !AcceptedRollout.over(own, rollout, data).connectors().equals(own.connectors());
+    return !AcceptedRollout.over(own, rollout, data).connectors().equals(own.connectors());
   }
 
   /** Makes a machine's files the deployment of a restored node, which tells the others of it. */
@@ -189,10 +155,6 @@ public final class LocalRollout {
         .store(rollout.release(), KeptCode.pack(rollout.release(), own.jars()));
     new LocalRollout(own, node).save(rollout);
     TopologyCache.save(node.data(), ClusterTopology.withOnly(rollout));
-  }
-
-  private static long hashOf(List<Long> contents) {
-    return Hashes.of(0, contents.toString());
   }
 
   private static boolean isSame(Rollout one, @Nullable Rollout other) {
@@ -235,12 +197,12 @@ public final class LocalRollout {
   /** Once a second. Returns whether {@link #file} may have changed. */
   public synchronized boolean keepUp(ClusterTopology topology, Runnable fetchCode)
       throws IOException {
+    if (ownFiles != null && !hasNotedOwnFiles) {
+      ownFiles.save(self.data());
+      hasNotedOwnFiles = true;
+    }
     Rollout wanted = topology.latestRollout();
     if (wanted == null) {
-      if (outdated != null) {
-        AcceptedRollout.forget(self.data());
-        outdated = null;
-      }
       code = NodeReport.Code.NONE;
       examined = null;
       return false;
@@ -249,6 +211,7 @@ public final class LocalRollout {
       if (topology.awaitsChecks() && !hasMissed(topology)) {
         checkedInTime.add(wanted.serial());
       }
+      proposed = topology.awaitsChecks() ? wanted.serial() : proposed;
       examine(wanted, fetchCode);
       examined = wanted;
       if (code.stage() == NodeReport.Stage.REFUSED && !topology.awaitsChecks()) {
@@ -259,7 +222,7 @@ public final class LocalRollout {
     if (topology.awaitsChecks() || wanted.serial() != code.serial()) {
       return false;
     }
-    boolean changed = accept(wanted, hasMissed(topology));
+    boolean changed = accept(wanted);
     if (hasMissed(topology)) {
       // It leads nothing, and its turn may never come while another node is down.
       restartFor(wanted.serial());
@@ -268,15 +231,6 @@ public final class LocalRollout {
   }
 
   private void examine(Rollout wanted, Runnable fetchCode) throws IOException {
-    if (overrides(wanted)
-        && !AcceptedRollout.contentsOf(wanted, own, self.data()).equals(ownContents)) {
-      NodeReport.Stage stage =
-          ownContents.equals(runningContents)
-              ? NodeReport.Stage.OVERRIDDEN
-              : NodeReport.Stage.READY;
-      code = new NodeReport.Code(wanted.serial(), stage, null, ownFiles());
-      return;
-    }
     if (!Files.exists(kept.fileOf(wanted.release()))) {
       code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.FETCHING, null);
       fetchCode.run();
@@ -286,6 +240,7 @@ public final class LocalRollout {
       if (AcceptedRollout.contentsOf(unpack(wanted)).equals(runningContents)) {
         code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.RUNNING, null);
       } else {
+        requireNoRival(wanted);
         check(wanted);
         code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.READY, null);
       }
@@ -297,37 +252,36 @@ public final class LocalRollout {
     }
   }
 
-  private boolean accept(Rollout wanted, boolean isLate) throws IOException {
+  /** Nothing shows whether files that were replaced by hand came before a missed deployment. */
+  private void requireNoRival(Rollout wanted) {
+    if (running == null
+        && ownFiles != null
+        && ownFiles.wereReplaced()
+        && proposed != wanted.serial()) {
+      throw new IllegalArgumentException(
+          "Its jars, services or connectors were replaced by hand, and the cluster has a deployment"
+              + " that it had not heard of. Run `unpick deploy` with those that you want");
+    }
+  }
+
+  private boolean accept(Rollout wanted) throws IOException {
     boolean runsIt = code.stage() == NodeReport.Stage.RUNNING;
     if (accepted == wanted.serial() || !(runsIt || code.stage() == NodeReport.Stage.READY)) {
       return false;
     }
-    if (!runsIt && overrides(wanted)) {
-      AcceptedRollout.forget(self.data());
-    } else {
-      missed = isLate ? wanted.serial() : missed;
+    if (!isSame(wanted, running)) {
       save(wanted);
     }
     if (runsIt) {
       running = wanted;
     }
-    outdated = null;
     accepted = wanted.serial();
     return runsIt;
   }
 
-  /** Only once, since an edit of the machine's files that comes afterwards is the later change. */
   private void save(Rollout wanted) throws IOException {
-    if (saved != wanted.serial()) {
-      Map<String, Long> deployed = AcceptedRollout.piecesOf(unpack(wanted));
-      pastPieces.addAll(AcceptedRollout.withGaps(AcceptedRollout.piecesOf(own), deployed).values());
-      pastPieces.addAll(deployed.values());
-      new AcceptedRollout(
-              wanted, AcceptedRollout.contentsOf(own), pastPieces, missed == wanted.serial())
-          .save(self.data());
-      saved = wanted.serial();
-      passedOver = Optional.empty();
-    }
+    new AcceptedRollout(wanted, AcceptedRollout.contentsOf(own)).save(self.data());
+    passedOver = Optional.empty();
   }
 
   private Cluster unpack(Rollout rollout) throws IOException {

@@ -31,7 +31,7 @@ public final class Uploader {
     }
     if (size > Orders.Upload.MAX_BYTES) {
       throw new IllegalArgumentException(
-          "The jars have over %d MiB. Put them on each machine, and restart the nodes"
+          "The jars have over %d MiB. Leave out what the handlers do not use. Until its first deployment, a cluster also takes jars that you put on each machine"
               .formatted(Orders.Upload.MAX_BYTES >> 20));
     }
     long release = cluster.catalog(ServiceJar.loadAll(cluster.jars())).fingerprint();

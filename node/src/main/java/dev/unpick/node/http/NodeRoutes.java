@@ -85,7 +85,7 @@ final class NodeRoutes {
         order.reason(),
         "join",
         name,
-        topology -> NodeOrders.join(topology, file.nodeOrThrow(name).asMember()));
+        topology -> NodeOrders.invite(topology, file.nodeOrThrow(name).asMember()));
     return new Orders.Joined(file.source(), release, Base64.getEncoder().encodeToString(code));
   }
 

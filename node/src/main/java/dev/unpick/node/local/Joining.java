@@ -15,6 +15,7 @@ import dev.unpick.node.config.DerivedFiles;
 import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TlsFiles;
+import dev.unpick.node.config.TopologyCache;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.replication.disk.Durable;
 import java.io.IOException;
@@ -24,11 +25,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds this machine to a running cluster. Its folder must hold the secrets, and gets a cluster file
- * and the jars.
+ * Prepares this machine to join a running cluster, which its node does once it runs. Its folder
+ * must hold the secrets, and gets a cluster file and the jars.
  *
  * @param seed the address of any node
  */
@@ -49,6 +52,7 @@ public record Joining(
    */
   public Path join() throws IOException {
     Path file = folder.resolve("cluster.yaml");
+    Path jars = folder.resolve(DerivedFiles.JARS);
     if (Files.exists(file)) {
       NodeSpec joined = ClusterFile.read(file).joiner().orElse(null);
       if (joined == null || !joined.name().equals(name)) {
@@ -56,8 +60,18 @@ public record Joining(
             "%s is not that of %s. Give the node a folder of its own. If that file has replaced the one which it got when it joined, put that back, and edit it instead"
                 .formatted(file, name));
       }
-      requireSameOptions(joined);
-      return file;
+      Optional<String> difference = differenceFrom(joined);
+      if (difference.isEmpty()) {
+        return file;
+      }
+      // One that never became a member may be mending what kept it from starting.
+      if (!TopologyCache.read(joined.data()).hasForgotten(name)) {
+        throw new LocalFailure(
+            "%s has joined with %s. To change that, run `unpick node remove %1$s`, keep only its secrets, and join again"
+                .formatted(name, difference.get()));
+      }
+    } else if (Files.exists(jars)) {
+      throw new LocalFailure("The node's jars go into " + jars + ". Move that away");
     }
     Orders.Joined joined = register(folder.resolve(DerivedFiles.SECRETS));
     byte[] yaml = joined.file().getBytes(UTF_8);
@@ -74,32 +88,28 @@ public record Joining(
     return file;
   }
 
-  private void requireSameOptions(NodeSpec joined) {
-    requireSame("--host", host, joined.host());
-    requireSame("--listen", listen, joined.listen());
-    requireSame("--port", port, joined.port());
-    requireSame("--peer-port", peerPort, joined.peerPort());
-    requireSame("--zone", zone, joined.zone());
-    requireSame(
-        "--memory",
-        memory == null ? null : NodeSpec.megabytes(name, memory) + "m",
-        joined.memoryMegabytes() + "m");
+  private Optional<String> differenceFrom(NodeSpec joined) {
+    return Stream.of(
+            difference("--host", host, joined.host()),
+            difference("--listen", listen, joined.listen()),
+            difference("--port", port, joined.port()),
+            difference("--peer-port", peerPort, joined.peerPort()),
+            difference("--zone", zone, joined.zone()),
+            difference(
+                "--memory",
+                memory == null ? null : NodeSpec.megabytes(name, memory) + "m",
+                joined.memoryMegabytes() + "m"))
+        .flatMap(Optional::stream)
+        .findFirst();
   }
 
-  private void requireSame(String option, @Nullable Object given, Object joined) {
-    if (given != null && !given.equals(joined)) {
-      throw new LocalFailure(
-          ("%s has joined with %s %s, not %s. To change that, run `unpick node remove %1$s`, keep"
-                  + " only its secrets, and join again")
-              .formatted(name, option, joined, given));
-    }
+  private static Optional<String> difference(String option, @Nullable Object given, Object joined) {
+    return Optional.ofNullable(given)
+        .filter(it -> !it.equals(joined))
+        .map(it -> "%s %s, not %s".formatted(option, joined, it));
   }
 
   private Orders.Joined register(Path secrets) {
-    if (Files.exists(folder.resolve(DerivedFiles.JARS))) {
-      throw new LocalFailure(
-          "The node's jars go into " + folder.resolve(DerivedFiles.JARS) + ". Move that away");
-    }
     if (!Files.isDirectory(secrets)) {
       throw new LocalFailure("Copy the cluster's secrets to " + secrets + " first");
     }

@@ -57,6 +57,15 @@ public final class NodeOrders {
         : next;
   }
 
+  /**
+   * Checks that a node could join. It becomes a member only once it runs and reaches a peer, so one
+   * that cannot start leaves no trace.
+   */
+  public static ClusterTopology invite(ClusterTopology topology, Member node) {
+    ClusterTopology joined = join(topology, node);
+    return topology.node(node.name()).isPresent() ? joined : topology.forgetting(node.name());
+  }
+
   /** A node that is there already, at the same address, may join again. */
   public static ClusterTopology join(ClusterTopology topology, Member node) {
     for (Member other : topology.nodes()) {

@@ -63,13 +63,17 @@ public final class TopologyAgent implements AutoCloseable {
         Lane.TOPOLOGY, (_, request, respond) -> WORKERS.execute(() -> handle(request, respond)));
     // The timer's thread can be waiting for a leader that waits for this.
     WORKERS.execute(this::compare);
-    PeriodicTasks.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::askNextPeer);
     PeriodicTasks.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::announce);
     PeriodicTasks.repeat(
         timer,
         Duration.ZERO,
         TopologyController.BUSY_ROUND,
         new TopologyController(local, this, groups)::run);
+  }
+
+  /** A new node joins by this, so call it once nothing else of the start can fail. */
+  public void speakUp() {
+    PeriodicTasks.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::askNextPeer);
   }
 
   public LocalTopology local() {

@@ -27,23 +27,13 @@ public record NodeReport(
     Code code,
     Safeguards safeguards) {
 
-  /**
-   * How far a node has got with the rollout of that serial number.
-   *
-   * @param ownFiles a hash of those that it runs instead, if it has overridden the rollout
-   */
-  public record Code(long serial, Stage stage, @Nullable String refusal, long ownFiles) {
+  /** How far a node has got with the rollout of that serial number. */
+  public record Code(long serial, Stage stage, @Nullable String refusal) {
     public static final Code NONE = new Code(0, Stage.RUNNING, null);
-
-    public Code(long serial, Stage stage, @Nullable String refusal) {
-      this(serial, stage, refusal, 0);
-    }
   }
 
   /** A node that is ready has checked the rollout, and takes it up when it next starts. */
   public enum Stage {
-    /** The machine's own files have changed since, and it runs those. */
-    OVERRIDDEN,
     FETCHING,
     REFUSED,
     READY,

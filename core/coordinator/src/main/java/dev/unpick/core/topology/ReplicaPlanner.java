@@ -79,9 +79,7 @@ public final class ReplicaPlanner {
                 .orElseGet(() -> withRunningGroups(given, round)),
             round);
     failures.observe(topology, round, elapsedMillis);
-    var restarter = new RestartPlanner(topology, round, failures);
-    restarts = restarter.plan(restarts);
-    topology = topology.withRollout(restarter.remainingRollout());
+    restarts = new RestartPlanner(topology, round, failures).plan(restarts);
     topology = RestartPlanner.decideProposal(topology, restarts);
     emptied = emptied(topology, round);
     weights.observe(topology.groups().keySet(), round, elapsedMillis);

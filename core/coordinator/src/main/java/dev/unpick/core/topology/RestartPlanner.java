@@ -9,7 +9,6 @@ import dev.unpick.model.topology.Rollout;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Restarts nodes for a rollout, one at a time. It begins once all have checked it, and goes no
@@ -43,7 +42,6 @@ final class RestartPlanner {
               : (last.serial() == rollout.serial() ? last.waiting().get(node.name()) : fetching);
       if (code != null
           && code.stage() != NodeReport.Stage.RUNNING
-          && code.stage() != NodeReport.Stage.OVERRIDDEN
           && node.state() != Member.State.REMOVED
           && (!failures.isDead(node.name())
               || (last.serial() == rollout.serial() && node.name().equals(last.now())))) {
@@ -84,28 +82,6 @@ final class RestartPlanner {
     return checks.waiting().values().stream().allMatch(it -> it.stage() == NodeReport.Stage.READY)
         ? topology.withRollout(proposed).withProposal(null)
         : topology;
-  }
-
-  /**
-   * Notes what machines run in place of the rollout, for a node that gets those files with a new
-   * disk. Any other new disk takes the rollout up, for as long as some node may be running it.
-   */
-  @Nullable Rollout remainingRollout() {
-    Rollout rollout = topology.rollout();
-    if (rollout == null) {
-      return null;
-    }
-    boolean isOverriddenEverywhere = !topology.nodes().isEmpty();
-    for (Member node : topology.nodes()) {
-      NodeReport report = round.of(node.name());
-      NodeReport.Code code = report == null ? NodeReport.Code.NONE : report.code();
-      if (code.serial() == rollout.serial() && code.stage() == NodeReport.Stage.OVERRIDDEN) {
-        rollout = rollout.replacedBy(code.ownFiles());
-      } else if (node.state() != Member.State.REMOVED && !failures.isDead(node.name())) {
-        isOverriddenEverywhere = false;
-      }
-    }
-    return isOverriddenEverywhere ? null : rollout;
   }
 
   private boolean isReady(String node) {

@@ -103,15 +103,6 @@ class RestartPlannerTest {
     assertThat(cluster.topology.latestRollout()).isNull();
   }
 
-  @Test
-  void aRolloutIsWithdrawnOnlyOnceNoNodeRunsIt() {
-    turnOnce(NodeReport.Stage.RUNNING, "n0", "n1", "n2");
-    assertThat(turnOnce(NodeReport.Stage.OVERRIDDEN, "n0", "n1")).isNull();
-    assertThat(cluster.topology.rollout().replacements()).hasSize(1);
-    turnOnce(NodeReport.Stage.OVERRIDDEN, "n2");
-    assertThat(cluster.topology.rollout()).isNull();
-  }
-
   private void propose() {
     var proposal = new ClusterTopology.Proposal(new Rollout(SERIAL, 1, ""), Map.of());
     cluster.topology = cluster.topology.withRollout(null).withProposal(proposal);
