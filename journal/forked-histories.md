@@ -50,6 +50,26 @@ coordinator in place, and its reinstatement was redone in the winners. "Nothing 
 | Wait while another replica of the same node is forked | Misses groups on other nodes, as in `ForkedGroupsTest` |
 | Survey all groups before giving way (`ForkSearch`) | Taken. A node's replicas share one search, and a lasting fork costs one survey a second |
 
+## Both sides stop
+
+The outranking side used to serve until the choice, which could then drop all that it had acknowledged meanwhile ([K215](bugs/K215-forked-group-serves-on.md)). Now a stopped replica halts the other side, once its own is known to have committed
+something that the other lacks: it has applied such an entry, has a reign of its own, or is a majority (`Fork.isContested`). Every other group with two sides stops too, since the choice is one for all.
+
+| Option | Verdict |
+|---|---|
+| Stop for any entry that the other side lacks | Rejected. A gone leader nearly always has one, so one machine that is switched on a week later would stop the cluster |
+| Stop only for entries that are known to have committed | Taken. A lone node with an unproven end still stops alone. To choose it drops what the others took since, after that is written out |
+| Stop inside Raft, at the first message | Not built. Only a survey has both sides' reigns and members. So the serving side goes on for a second or two |
+
+A choice first tells the losers that they have lost, or they would halt the winners again as those resume. An order to halt names the lineage that was surveyed, so a late one does nothing.
+
+**Written out first.** Before any winner resumes, each loser finds its last shared action by a binary search over the winner's best log, and syncs a file of all that follow. `--dry-run` does only that, so the operator can see both prices.
+Orders and repairs' steps need a store that has applied its whole log, so `replica dropped` still lists those afterwards, from the kept folder.
+
+**Steps on both sides** ([N2613](bugs/N2613-dropped-omits-repairs.md)). The plan was to compare steps by key. But the same key on both sides is the worst case at a receiver that does not deduplicate. So a step counts as shared only if its repair had ended by the last shared action.
+
+**Fewer forks.** A resume is refused while a node that it names uploads to the backup. It watches that node's head for five seconds, if the last upload is under ten minutes old.
+
 ## What remains
 
 - A gone majority serves until it meets a survivor. The runbook says what to do.

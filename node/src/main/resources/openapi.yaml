@@ -1030,7 +1030,8 @@ paths:
       summary: Keep one side's history in every forked group
       description: >-
         In each, the first of `winners` that has a log wins. If one has none of them, nothing changes.
-        The replicas of any other history keep their folders under new names, and start again empty.
+        The replicas of any other history write their own actions to a file, keep their folders under new names, and start again empty.
+        With `dryRun` they only write that file.
       x-roles: [operator]
       requestBody:
         required: true

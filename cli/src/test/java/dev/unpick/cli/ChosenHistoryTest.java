@@ -111,10 +111,7 @@ class ChosenHistoryTest extends InProcessCafe {
     wire(111, "--as=early");
     wire(500, "--as=bot");
     exits(0, "call", "pay.number", sum(0), "--as=idle");
-    revoke("early");
-    while (!exits(0, "repair", "show", "1").findValue("settled").asBoolean()) {
-      Thread.sleep(100);
-    }
+    revokeAndSettle("early");
     down("n1");
     number(); // These need n3, which so has all before them.
     revoke("idle");
@@ -126,6 +123,31 @@ class ChosenHistoryTest extends InProcessCafe {
 
     assertThat(dropped(0)).contains("Stop bot").doesNotContain("Stop early");
     assertThat(dropped(1)).contains("\"reference\":\"payee500\"").doesNotContain("payee111");
+  }
+
+  @Test
+  void aStepThatBothSidesHaveTakenUnderOneRepairsNumberIsListed() throws Exception {
+    wire(500, "--as=bot");
+    down("n1");
+    number();
+    down("n2");
+    resume();
+    revokeAndSettle("bot");
+    down("n3");
+    up("n1", "n2");
+    number();
+    revokeAndSettle("bot");
+    up("n3");
+    choose("n2", "n3");
+
+    assertThat(dropped(1)).contains("\"reference\":\"payee500\"");
+  }
+
+  private void revokeAndSettle(String agent) throws InterruptedException {
+    revoke(agent);
+    while (!exits(0, "repair", "show", "1").findValue("settled").asBoolean()) {
+      Thread.sleep(100);
+    }
   }
 
   private void revoke(String agent) {

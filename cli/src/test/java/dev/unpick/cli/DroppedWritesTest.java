@@ -3,8 +3,11 @@ package dev.unpick.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -38,9 +41,22 @@ class DroppedWritesTest extends InProcessCafe {
       String dropped = tip(333);
       try (var _ = start("n1");
           var _ = start("n2")) {
+        JsonNode preview;
+        do {
+          preview = repeat("replica", "choose", "--winner=n3", "--dry-run", "--reason=Look").json();
+        } while (preview.get("dropped").size() < 2);
+        assertThat(linesOf(preview)).contains(":222}").doesNotContain(":111}", ":333}");
+        preview = repeat("replica", "choose", "--winner=n1", "--dry-run", "--reason=Look").json();
+        assertThat(linesOf(preview)).contains(dropped).doesNotContain(":111}", ":222}");
+        Path written = Path.of(preview.findValue("file").asText());
+        Files.delete(written);
+
         Path kept = folder.resolve("data/n3/group-1.kept-1");
         while (!Files.exists(kept)) {
           repeat("replica", "choose", "--winner=n1,n2", "--reason=Back");
+        }
+        try (Stream<Path> files = Files.list(written.getParent())) {
+          assertThat(files.toList()).anySatisfy(it -> assertThat(it).content().contains(dropped));
         }
         Path list = folder.resolve("dropped.jsonl");
 
@@ -52,6 +68,14 @@ class DroppedWritesTest extends InProcessCafe {
             .contains(dropped, "\"tipper\"", "\"kind\":\"tip\"");
       }
     }
+  }
+
+  private static String linesOf(JsonNode chosen) throws IOException {
+    var lines = new StringBuilder();
+    for (String file : chosen.findValuesAsText("file")) {
+      lines.append(Files.readString(Path.of(file)));
+    }
+    return lines.toString();
   }
 
   private String tip(int cents) {

@@ -135,6 +135,8 @@ class NodeOrdersTest {
       Thread.sleep(2000);
       assertThat(operator.nodes().join().node("j")).isEmpty();
 
+      assertThat(TopologyCache.read(unfit.nodeOrThrow("j").data()).node("n1")).isPresent();
+
       for (int round = 0; round < 2; round++) {
         Cluster fit = ClusterFile.read(on.apply(Ports.reserve()).join());
         try (var _ = Node.start(fit, "j", Shop.SERVICES, () -> {})) {

@@ -11,7 +11,8 @@ import java.util.Optional;
 /**
  * The histories that a group's replicas hold. There is more than one if nodes that a resume left
  * out have come back, or folders that a restore has forgotten. Those two cases can look the same
- * and need opposite outcomes, so rank only decides which side stops. An operator names the winner.
+ * and need opposite outcomes, so rank only decides which side stops first. An operator names the
+ * winner.
  *
  * @param histories one for each log of the census, by node
  */
@@ -50,6 +51,30 @@ public record Fork(Census census, Map<String, LogHistory> histories) {
   /** Whether a side that does not rule may have writes of its own. */
   public boolean needsChoice() {
     return holders().stream().anyMatch(node -> divides(node, ruler()) && needsChoiceFor(node));
+  }
+
+  /**
+   * Whether a side that does not rule is known to have committed entries of its own. Then either
+   * choice drops acknowledged writes, and the ruling side must take no more.
+   */
+  public boolean isContested() {
+    List<LogStatus> rivals =
+        census.logs().stream()
+            .filter(log -> divides(log.node(), ruler()) && needsChoiceFor(log.node()))
+            .toList();
+    return rivals.stream().anyMatch(log -> hasCommittedItsOwn(log, rivals));
+  }
+
+  private boolean hasCommittedItsOwn(LogStatus log, List<LogStatus> rivals) {
+    LogHistory own = history(log.node());
+    long shared = own.last().index() - own.entriesBeyond(history(ruler()));
+    long holders =
+        rivals.stream()
+            .filter(it -> log.members().contains(it.node()) && !divides(it.node(), log.node()))
+            .count();
+    return log.appliedIndex() > shared
+        || own.reigns().stream().anyMatch(it -> it.start().index() > shared)
+        || holders > log.members().size() / 2;
   }
 
   /** Whether there are several sides, and emptying that replica could lose a write. */

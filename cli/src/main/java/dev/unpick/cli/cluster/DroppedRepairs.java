@@ -22,8 +22,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The orders that only a fork's losing side has, and what its repairs did to outside effects. */
-record DroppedRepairs(KeptReplica kept, Connection cluster) {
+/**
+ * The orders that only a fork's losing side has, and what its repairs did to outside effects.
+ *
+ * @param sharedMicros the time of the last action that both sides have
+ */
+record DroppedRepairs(KeptReplica kept, Connection cluster, long sharedMicros) {
   /** Both sides number their repairs alike, so the number may be another's in the cluster. */
   record OrderLine(long repair, RepairView.Order order, List<Ruling> rulings) {}
 
@@ -68,9 +72,12 @@ record DroppedRepairs(KeptReplica kept, Connection cluster) {
         });
   }
 
+  /** A repair that ended later may have taken the same step on both sides, and so twice. */
   private Set<String> outcomesOf(long repair) {
     var outcomes = new HashSet<String>();
-    if (find(() -> cluster.repair(repair)).filter(it -> it.order() != 0).isPresent()) {
+    if (find(() -> cluster.repair(repair))
+        .filter(it -> it.doneMicros() != 0 && it.doneMicros() <= sharedMicros)
+        .isPresent()) {
       Page.forEach(
           paging -> cluster.inspector().outside(repair, EffectFilter.ALL, paging),
           it -> {

@@ -117,8 +117,9 @@ public final class Orders {
    *
    * @param file its cluster file
    * @param code the zip of the release that the answering node runs, in Base64
+   * @param topology as JSON, since the nodes of the file may all be gone
    */
-  public record Joined(String file, long release, String code) {}
+  public record Joined(String file, long release, String code, String topology) {}
 
   /**
    * The next piece of a release's zip, in Base64. All go to one node, and the order to deploy too.
@@ -151,8 +152,15 @@ public final class Orders {
     }
   }
 
-  /** In each forked group, keeps the history of the first of these nodes that has one. */
-  public record Choose(List<String> winners, String reason) {}
+  /**
+   * In each forked group, keeps the history of the first of these nodes that has one. A dry run
+   * only has the others write out their actions.
+   */
+  public record Choose(List<String> winners, String reason, @Nullable Boolean dryRun) {
+    public Choose(List<String> winners, String reason) {
+      this(winners, reason, null);
+    }
+  }
 
   /** Puts on record a token, or a list of tokens, made with the cluster's keys. */
   public record NoteToken(@Nullable String token, @Nullable List<String> tokens, String reason) {}

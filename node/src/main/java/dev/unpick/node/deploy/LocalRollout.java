@@ -1,6 +1,5 @@
 package dev.unpick.node.deploy;
 
-
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;

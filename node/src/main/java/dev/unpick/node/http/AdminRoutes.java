@@ -6,6 +6,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.replica.Choice;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.ReplicaStatus;
 import java.util.LinkedHashMap;
@@ -24,6 +25,7 @@ final class AdminRoutes {
 
   private final Supplier<Cluster> cluster;
   private final Groups groups;
+  private final Predicate<String> stillUploads;
   private final AuditRoutes audit;
 
   /**
@@ -46,10 +48,12 @@ final class AdminRoutes {
     }
   }
 
-  /** The groups that had forked, by name. */
-  record Chosen(Map<String, Replicas> groups) {}
+  /** The groups that had forked, by name, and where the losers' own actions are. */
+  record Chosen(Map<String, Replicas> groups, List<Choice.Dropped> dropped) {}
 
-  AdminRoutes(Supplier<Cluster> cluster, Groups groups, AuditRoutes audit) {
+  AdminRoutes(
+      Supplier<Cluster> cluster, Groups groups, AuditRoutes audit, Predicate<String> stillUploads) {
+    this.stillUploads = stillUploads;
     this.audit = audit;
     this.cluster = cluster;
     this.groups = groups;
@@ -82,6 +86,15 @@ final class AdminRoutes {
     String gone = String.join(", ", order.gone());
     boolean startEmpty = Boolean.TRUE.equals(order.startEmpty());
     Admission.checkLength("gone", gone.length(), MAX_NAMES_CHARS);
+    for (String node : order.gone()) {
+      if (stillUploads.test(node)) {
+        throw new RefusedException(
+            Problem.CONFLICT,
+            node
+                + " is not gone: it still uploads to the backup, and may be serving. Stop it"
+                + " first");
+      }
+    }
     audit.admit(
         exchange,
         order.reason(),
@@ -121,14 +134,19 @@ final class AdminRoutes {
             "The cluster has no node " + winner + ". If it was removed, undrain it first");
       }
     }
-    audit.admit(exchange, order.reason(), "choose", "the history of " + winners);
+    boolean dryRun = Boolean.TRUE.equals(order.dryRun());
+    audit.admit(
+        exchange, order.reason(), dryRun ? "compare" : "choose", "the history of " + winners);
     List<GroupSpec> all = cluster.get().groups();
     var settled = new LinkedHashMap<String, Replicas>();
-    for (int group :
-        await(groups.chooseHistory(all.stream().map(GroupSpec::name).toList(), order.winners()))) {
+    Choice choice =
+        await(
+            groups.chooseHistory(
+                all.stream().map(GroupSpec::name).toList(), order.winners(), dryRun));
+    for (int group : choice.groups()) {
       settled.put(all.get(group).name(), survey(all.get(group)));
     }
-    return new Chosen(settled);
+    return new Chosen(settled, choice.dropped());
   }
 
   private Replicas survey(GroupSpec group) {

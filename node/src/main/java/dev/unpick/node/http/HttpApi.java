@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A node's port for clients. Mount any further routes, then listen. */
@@ -40,6 +41,8 @@ public final class HttpApi implements AutoCloseable {
   private final AuditRoutes audit;
   private final Optional<OidcClient> oidc;
   private Supplier<Optional<String>> backupTrouble = Optional::empty;
+  private BooleanSupplier isJoining = () -> false;
+  private Predicate<String> stillUploads = _ -> false;
   private Supplier<Optional<String>> filesTrouble = Optional::empty;
 
   /** The cluster is asked for each time, since its file may be read again. */
@@ -91,9 +94,10 @@ public final class HttpApi implements AutoCloseable {
     metrics.watchOidc(() -> oidc.flatMap(OidcClient::trouble).isPresent());
     new SignOnRoutes(oidc, credentials, audit).mount(routes);
     new WebhookRoutes(groups, credentials.sealer()).mount(routes);
-    new AdminRoutes(cluster, groups, audit).mount(routes);
+    new AdminRoutes(cluster, groups, audit, node -> stillUploads.test(node)).mount(routes);
     new StatusRoutes(
             self.name(),
+            () -> isJoining.getAsBoolean(),
             cluster,
             catalog,
             groups,
@@ -124,7 +128,13 @@ public final class HttpApi implements AutoCloseable {
     new NodeRoutes(agent, audit, kept, release).mount(routes);
     new DeployRoutes(agent, audit, kept).mount(routes);
     filesTrouble = agent.rollout()::trouble;
+    isJoining = agent.local()::isJoining;
     metrics.watchNodes(() -> new NodeListing(agent));
+  }
+
+  /** A resume is refused if it names a node that passes this test. */
+  public void watchUploads(Predicate<String> isAtWork) {
+    stillUploads = isAtWork;
   }
 
   /** Adds the routes and the metrics about the backup and the last restore. */

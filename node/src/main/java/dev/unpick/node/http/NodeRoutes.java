@@ -3,6 +3,7 @@ package dev.unpick.node.http;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.NodeList;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
@@ -86,7 +87,11 @@ final class NodeRoutes {
         "join",
         name,
         topology -> NodeOrders.invite(topology, file.nodeOrThrow(name).asMember()));
-    return new Orders.Joined(file.source(), release, Base64.getEncoder().encodeToString(code));
+    return new Orders.Joined(
+        file.source(),
+        release,
+        Base64.getEncoder().encodeToString(code),
+        Json.write(agent.local().current()));
   }
 
   private NodeList order(

@@ -42,6 +42,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ final class StatusRoutes {
   private static final Reply TOO_SLOW = Reply.refuse(Problem.UNAVAILABLE, "It is too slow");
 
   private final String self;
+  private final BooleanSupplier isJoining;
   private final Supplier<Cluster> cluster;
   private final Catalog catalog;
   private final Groups groups;
@@ -69,6 +71,7 @@ final class StatusRoutes {
 
   StatusRoutes(
       String self,
+      BooleanSupplier isJoining,
       Supplier<Cluster> cluster,
       Catalog catalog,
       Groups groups,
@@ -77,6 +80,7 @@ final class StatusRoutes {
       HttpClient peers) {
     this.trouble = trouble;
     this.self = self;
+    this.isJoining = isJoining;
     this.cluster = cluster;
     this.catalog = catalog;
     this.groups = groups;
@@ -100,8 +104,9 @@ final class StatusRoutes {
             context ->
                 health(
                     context,
-                    groups.localStatus().stream()
-                        .allMatch(it -> it.ready() || isMoving(it.group()))));
+                    !isJoining.getAsBoolean()
+                        && groups.localStatus().stream()
+                            .allMatch(it -> it.ready() || isMoving(it.group()))));
     routes.router().get("/health/groups").handler(this::standings);
     routes.router().get("/health/groups/:group").handler(this::standing);
     routes.get(

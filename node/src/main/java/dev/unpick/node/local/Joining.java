@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.model.Json;
+import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.PeerProof;
@@ -76,7 +78,8 @@ public record Joining(
     Orders.Joined joined = register(folder.resolve(DerivedFiles.SECRETS));
     byte[] yaml = joined.file().getBytes(UTF_8);
     Cluster cluster = ClusterFile.parse(file, yaml);
-    var kept = new KeptCode(cluster.nodeOrThrow(name).data());
+    Path data = cluster.nodeOrThrow(name).data();
+    var kept = new KeptCode(data);
     kept.store(joined.release(), Base64.getDecoder().decode(joined.code()));
     for (Cluster.Jar jar :
         kept.unpack(joined.release(), cluster.file().resolveSibling(DerivedFiles.JARS))) {
@@ -84,6 +87,7 @@ public record Joining(
         Durable.sync(part);
       }
     }
+    TopologyCache.save(data, Json.read(joined.topology(), ClusterTopology.class));
     Durable.replace(file, yaml);
     return file;
   }

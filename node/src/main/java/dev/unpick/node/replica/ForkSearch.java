@@ -1,9 +1,11 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.replication.LogStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -18,18 +20,26 @@ final class ForkSearch {
     NONE,
     /** Some replica has yet to show its log. */
     UNSURE,
-    FORKED
+    FORKED,
+    /** See {@link dev.unpick.replication.Fork#isContested}. */
+    CONTESTED
   }
 
   private final IntSupplier groups;
   private final IntFunction<CompletableFuture<Survey>> survey;
+  private final BiConsumer<Integer, LogStatus> halt;
   private final Executor workers;
   private CompletableFuture<Finding> search = CompletableFuture.completedFuture(Finding.UNSURE);
 
   /** It is asked first, so that a fork which lasts costs one survey for each search. */
   private volatile int lastForked;
 
-  ForkSearch(IntSupplier groups, IntFunction<CompletableFuture<Survey>> survey, Executor workers) {
+  ForkSearch(
+      IntSupplier groups,
+      IntFunction<CompletableFuture<Survey>> survey,
+      BiConsumer<Integer, LogStatus> halt,
+      Executor workers) {
+    this.halt = halt;
     this.groups = groups;
     this.survey = survey;
     this.workers = workers;
@@ -43,20 +53,30 @@ final class ForkSearch {
     return search;
   }
 
+  /** Has every replica of a group stop, unless it has been resumed since it was surveyed. */
+  void haltAll(int group, Survey surveyed) {
+    surveyed.census().logs().stream()
+        .filter(log -> !log.blank() && log.disk() != LogStatus.Disk.SUPERSEDED)
+        .forEach(log -> halt.accept(group, log));
+  }
+
   private Finding search() {
-    if (survey.apply(lastForked).join().fork().needsChoice()) {
-      return Finding.FORKED;
+    if (survey.apply(lastForked).join().fork().isContested()) {
+      return Finding.CONTESTED;
     }
     List<CompletableFuture<Survey>> all =
         IntStream.range(0, groups.getAsInt()).mapToObj(survey).toList();
     Finding finding = Finding.NONE;
     for (int group = 0; group < all.size(); group++) {
       Survey each = all.get(group).join();
-      if (each.fork().needsChoice()) {
+      if (each.fork().isContested()) {
         lastForked = group;
-        return Finding.FORKED;
+        return Finding.CONTESTED;
       }
-      if (each.replicas().stream().anyMatch(it -> it.state() == State.STARTING)) {
+      if (each.fork().needsChoice()) {
+        finding = Finding.FORKED;
+      } else if (finding == Finding.NONE
+          && each.replicas().stream().anyMatch(it -> it.state() == State.STARTING)) {
         finding = Finding.UNSURE;
       }
     }

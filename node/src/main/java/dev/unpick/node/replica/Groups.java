@@ -89,13 +89,14 @@ public interface Groups extends AutoCloseable {
   CompletableFuture<?> resumeWithout(int group, Set<String> gone, boolean startEmpty);
 
   /**
-   * Has every forked group go on in one side's history. The replicas of any other that answer keep
-   * their folders under new names, and start again empty. Returns those groups.
+   * Has every forked group go on in one side's history. The replicas of any other that answer write
+   * out their own actions, keep their folders under new names, and start again empty.
    *
    * @param names of all groups, by number
    * @param winners in each group, the first of these that has a log wins
+   * @param dryRun only has the actions written out
    */
-  CompletableFuture<List<Integer>> chooseHistory(List<String> names, List<String> winners);
+  CompletableFuture<Choice> chooseHistory(List<String> names, List<String> winners, boolean dryRun);
 
   /** By the latest word of any replica that can be reached, whether or not it has a leader. */
   CompletableFuture<Boolean> isKnownAsRevoked(Caller caller);

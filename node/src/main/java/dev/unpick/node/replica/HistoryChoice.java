@@ -1,18 +1,20 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.model.Catalog;
 import dev.unpick.node.replica.Admin.Order;
 import dev.unpick.node.replica.Admin.Verb;
 import dev.unpick.replication.Fork;
-import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Resumption;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps one side's history in every group that has several. They are settled together, since a
@@ -20,40 +22,33 @@ import java.util.stream.IntStream;
  */
 final class HistoryChoice {
   private final IntFunction<CompletableFuture<Fork>> survey;
-  private final BiConsumer<List<String>, Order> tell;
+  private final BiFunction<List<String>, Order, List<Admin.Result>> nodes;
   private final InstantSource clock;
 
-  private record Choice(int group, Fork fork, String winner, List<String> losers) {
-    List<String> losersAtWork() {
-      return fork.census().logs().stream()
-          .filter(log -> losers.contains(log.node()) && log.disk() != LogStatus.Disk.SUPERSEDED)
-          .map(LogStatus::node)
-          .toList();
-    }
-  }
+  private record Forked(int group, Fork fork, String winner, List<String> losers) {}
 
   /**
-   * @param tell waits for each node to obey, and throws if one does not
+   * @param nodes waits for each node to obey, and throws if one does not
    */
   HistoryChoice(
       IntFunction<CompletableFuture<Fork>> survey,
-      BiConsumer<List<String>, Order> tell,
+      BiFunction<List<String>, Order, List<Admin.Result>> nodes,
       InstantSource clock) {
     this.survey = survey;
-    this.tell = tell;
+    this.nodes = nodes;
     this.clock = clock;
   }
 
   /**
-   * Returns the groups that it has settled. It changes nothing unless each has a winner.
+   * It changes nothing unless each group has a winner, and drops no action that is not written out.
    *
    * @param groups their names, by number
    * @param winners in each group, the first of these that has a log wins
    */
-  List<Integer> choose(List<String> groups, List<String> winners) {
+  Choice choose(List<String> groups, List<String> winners, boolean dryRun) {
     List<CompletableFuture<Fork>> forks =
         IntStream.range(0, groups.size()).mapToObj(survey).toList();
-    var choices = new ArrayList<Choice>();
+    var choices = new ArrayList<Forked>();
     for (int group = 0; group < forks.size(); group++) {
       Fork fork = forks.get(group).join();
       if (fork.sides().size() > 1) {
@@ -63,18 +58,39 @@ final class HistoryChoice {
                 .findFirst()
                 .orElse(winners.getFirst());
         try {
-          choices.add(new Choice(group, fork, winner, fork.losersTo(winner)));
+          choices.add(new Forked(group, fork, winner, fork.losersTo(winner)));
         } catch (IllegalArgumentException e) {
           throw new IllegalArgumentException(groups.get(group) + ": " + e.getMessage(), e);
         }
       }
     }
-    choices.forEach(it -> tell.accept(it.losersAtWork(), new Order(it.group, Verb.HALT)));
-    // Those go last that keep the others' replicas from giving way by themselves.
-    choices.stream()
-        .sorted(Comparator.comparing(it -> it.fork.needsChoice()))
-        .forEachOrdered(it -> settle(it.group, it.winner));
-    return choices.stream().map(Choice::group).toList();
+    if (!dryRun) {
+      choices.forEach(it -> tell(it.losers, new Order(it.group, Verb.LOSE)));
+    }
+    List<Choice.Dropped> dropped = choices.stream().flatMap(this::writeOut).toList();
+    if (!dryRun) {
+      // Those go last that keep the others' replicas from giving way by themselves.
+      choices.stream()
+          .sorted(Comparator.comparing(it -> it.fork.needsChoice()))
+          .forEachOrdered(it -> settle(it.group, it.winner));
+    }
+    return new Choice(choices.stream().map(Forked::group).toList(), dropped);
+  }
+
+  /** The winning side's best log has all that it will go on with. */
+  private Stream<Choice.Dropped> writeOut(Forked forked) {
+    if (forked.group == Catalog.COORDINATOR) {
+      return Stream.empty();
+    }
+    List<String> best = List.of(forked.fork.without(forked.losers).best().node());
+    return nodes
+        .apply(forked.losers, new Order(forked.group, Verb.WRITE_OUT, best, null, 0))
+        .stream()
+        .map(result -> Objects.requireNonNull(result.dropped()));
+  }
+
+  private void tell(List<String> some, Order order) {
+    var _ = nodes.apply(some, order);
   }
 
   /** The losers give way last, so that an order which is cut short leaves the choice open. */
@@ -83,13 +99,13 @@ final class HistoryChoice {
     long lineage = fork.census().latestLineage();
     // A winner that serves must learn of this loss too: the losers may have run until now.
     if (!fork.outranksLosers(winner) || fork.needsChoice()) {
-      tell.accept(fork.holders(), new Order(group, Verb.HALT));
+      tell(fork.holders(), new Order(group, Verb.HALT, lineage));
       fork = survey.apply(group).join();
       List<String> losers = fork.losersTo(winner);
       Resumption resumption = fork.resumptionWithout(losers, clock.millis());
-      tell.accept(fork.without(losers).survivors(), new Order(group, resumption));
+      tell(fork.without(losers).survivors(), new Order(group, resumption));
       lineage = resumption.lineage();
     }
-    tell.accept(fork.losersTo(winner), new Order(group, Verb.GIVE_WAY, null, null, lineage));
+    tell(fork.losersTo(winner), new Order(group, Verb.GIVE_WAY, lineage));
   }
 }

@@ -23,7 +23,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The history in a folder that {@link ReplicaFolder#keep} has put aside. */
-public final class KeptReplica implements AutoCloseable {
+public final class KeptReplica implements DroppedActions.Source, AutoCloseable {
   private static final Pattern NAME = Pattern.compile("group-(\\d{1,9})\\.kept-\\d+");
   private static final long SEGMENT_BYTES = 8 << 20;
 
@@ -70,7 +70,7 @@ public final class KeptReplica implements AutoCloseable {
     return group;
   }
 
-  /** Oldest first. Only the last page is empty. */
+  @Override
   public List<Action> actionsAfter(long clock, int limit) {
     return new Archive(store).actions(clock, limit);
   }

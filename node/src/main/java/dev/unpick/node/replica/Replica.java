@@ -66,6 +66,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private volatile boolean stopped;
   private volatile boolean removed;
   private volatile boolean superseded;
+  private volatile boolean hasLost;
   private volatile List<String> others = List.of();
 
   Replica(
@@ -206,6 +207,12 @@ final class Replica implements LocalReplica, Whereabouts {
     }
   }
 
+  /** An operator has chosen against its history, so it no longer stops the other. */
+  CompletableFuture<?> lose() {
+    hasLost = true;
+    return runningOrThrow().log().halt();
+  }
+
   /** Keeps its folder under another name, and starts again empty. */
   void giveWay() {
     superseded = true;
@@ -290,6 +297,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private void act(@Nullable RunningReplica current, ReplicaStatus own, Survey survey) {
     if (survey.fork().needsChoiceFor(own.node()) && isDisputed(current)) {
       awaitChoice(survey);
+      var _ = forks.find().thenAccept(found -> haltIfContested(survey, found));
       return;
     }
     if (!isSuperseded(current) || survey.fork().sides().size() < 2) {
@@ -344,12 +352,20 @@ final class Replica implements LocalReplica, Whereabouts {
 
   private void giveWayUnlessForked(
       RunningReplica current, Survey survey, ForkSearch.Finding found) {
-    if (found == ForkSearch.Finding.FORKED) {
+    if (found == ForkSearch.Finding.FORKED || found == ForkSearch.Finding.CONTESTED) {
       awaitChoice(survey);
+      haltIfContested(survey, found);
     } else if (found == ForkSearch.Finding.NONE
         && current.equals(running)
         && isSuperseded(current)) {
       giveWay();
+    }
+  }
+
+  /** The choice is one for all groups, so each that has two sides stops if any is contested. */
+  private void haltIfContested(Survey survey, ForkSearch.Finding found) {
+    if (found == ForkSearch.Finding.CONTESTED && !hasLost && survey.fork().sides().size() > 1) {
+      forks.haltAll(group, survey);
     }
   }
 
@@ -404,6 +420,7 @@ final class Replica implements LocalReplica, Whereabouts {
       return;
     }
     superseded = false;
+    hasLost = false;
     reopening = false;
     running = replica;
     recovery.opened();

@@ -140,7 +140,7 @@ final class CounterCluster implements AutoCloseable {
 
   List<Integer> choose(String... winners) {
     List<String> names = placement.replicas().stream().map(Object::toString).toList();
-    return node("out").chooseHistory(names, List.of(winners)).join();
+    return node("out").chooseHistory(names, List.of(winners), false).join().groups();
   }
 
   long add(int group) {

@@ -1,7 +1,5 @@
 package dev.unpick.node.replica;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
@@ -14,6 +12,11 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
@@ -105,7 +108,10 @@ final class CounterMachine implements Machine {
   }
 
   private void add(String text) {
-    records.add(new Batch.Append(++count, text.getBytes(UTF_8), new long[0]));
+    var origin = new Origin.Request("test", List.of(), "", 0);
+    Run run = Run.CANCELLED.withReads(text, Reads.NONE);
+    var action = new Action(Position.live(++count, 1), 0, origin, "", "add", 1, run);
+    records.add(new Batch.Append(count, HistoryCodec.ACTION.encode(action), new long[0]));
   }
 
   @Override

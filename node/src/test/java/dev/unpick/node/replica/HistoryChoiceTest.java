@@ -23,26 +23,58 @@ class HistoryChoiceTest {
   private final List<String> orders = new ArrayList<>();
   private final HistoryChoice choice =
       new HistoryChoice(
-          group -> completedFuture(fork(RETURNED.get(group))),
-          (nodes, order) ->
-              nodes.forEach(node -> orders.add(order.verb() + " " + node + order.group())),
-          InstantSource.system());
+          group -> completedFuture(fork(RETURNED.get(group))), this::tell, InstantSource.system());
+
+  private boolean isDiskFull;
+
+  private List<Admin.Result> tell(List<String> nodes, Admin.Order order) {
+    if (isDiskFull && order.verb() == Admin.Verb.WRITE_OUT) {
+      throw new IllegalStateException("No space left on device");
+    }
+    nodes.forEach(node -> orders.add(order.verb() + " " + node + order.group()));
+    return nodes.stream()
+        .map(node -> new Admin.Result(false, new Choice.Dropped(node, order.group(), 1, "file")))
+        .toList();
+  }
+
+  @Test
+  void aDryRunStopsNothing() {
+    assertThat(choice.choose(GROUPS, RETURNED, true).dropped()).hasSize(1);
+    assertThat(orders).containsExactly("WRITE_OUT c1");
+  }
+
+  @Test
+  void nothingIsDroppedThatCouldNotBeWrittenOut() {
+    isDiskFull = true;
+
+    assertThatThrownBy(() -> choice.choose(GROUPS, RETURNED, false)).hasMessageContaining("space");
+    assertThat(orders).containsExactly("LOSE c0", "LOSE c1");
+  }
 
   @Test
   void everyLoserStopsBeforeAnyWinnerServes() {
-    choice.choose(GROUPS, RETURNED);
+    choice.choose(GROUPS, RETURNED, false);
 
     assertThat(orders)
         .containsSubsequence(
-            "HALT c0", "HALT c1", "RESUME a0", "GIVE_WAY c0", "RESUME b1", "GIVE_WAY c1");
+            "LOSE c0",
+            "LOSE c1",
+            "WRITE_OUT c1",
+            "RESUME a0",
+            "GIVE_WAY c0",
+            "RESUME b1",
+            "GIVE_WAY c1");
   }
 
   @Test
   void aWinnerThatServesIsResumedToo_sinceTheLosersWorkIsLost() {
-    choice.choose(GROUPS, List.of("c"));
+    choice.choose(GROUPS, List.of("c"), false);
 
     assertThat(orders)
         .containsExactly(
+            "LOSE a0",
+            "LOSE b1",
+            "WRITE_OUT b1",
             "HALT c0",
             "HALT a0",
             "RESUME c0",
@@ -55,7 +87,7 @@ class HistoryChoiceTest {
 
   @Test
   void nothingStopsUnlessEveryGroupHasAWinner() {
-    assertThatThrownBy(() -> choice.choose(GROUPS, List.of("a")))
+    assertThatThrownBy(() -> choice.choose(GROUPS, List.of("a"), false))
         .hasMessageContaining("shop/0: a shows no log");
 
     assertThat(orders).isEmpty();

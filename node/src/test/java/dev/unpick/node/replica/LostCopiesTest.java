@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.model.api.Reply;
 import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.replication.link.Address;
 import dev.unpick.storage.file.Folders;
@@ -99,7 +100,8 @@ class LostCopiesTest {
       long firstResume = cluster.resumedAt;
       cluster.start("a");
       cluster.start("b");
-      awaitForked(cluster, "a", "b");
+      awaitForked(cluster, "a", "b", "c");
+      assertThat(cluster.run(0, "add", "x")).isInstanceOf(Reply.Refused.class);
       assertThat(cluster.status("a").problem())
           .contains("That of c (", "(stopped, never resumed) has", "unpick replica choose");
       assertThatThrownBy(() -> cluster.choose("d")).hasMessageContaining("d shows no log");

@@ -96,7 +96,7 @@ class UnseenRollbacksTest extends SimulatedGroup {
   }
 
   @Test
-  void aForkedGroupAcknowledgesNothingThatTheChoiceCouldDestroy() throws IOException {
+  void aSideThatHasServedSinceItWasLeftOutContestsTheFork() throws IOException {
     resumeFromCAndStartTheOthersWithoutIt();
     write(1);
 
@@ -104,7 +104,7 @@ class UnseenRollbacksTest extends SimulatedGroup {
     network.runFor(10_000);
 
     assertThat(cluster.fork().needsChoiceFor("a")).isTrue();
-    stillBreaks(() -> assertThat(cluster.leaders()).isEmpty());
+    assertThat(cluster.fork().isContested()).isTrue();
   }
 
   @Test

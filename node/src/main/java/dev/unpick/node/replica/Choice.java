@@ -1,0 +1,17 @@
+package dev.unpick.node.replica;
+
+import java.util.List;
+
+/**
+ * What a choice between histories has done, or would do.
+ *
+ * @param groups those that had forked
+ */
+public record Choice(List<Integer> groups, List<Dropped> dropped) {
+  /**
+   * The actions of one replica that the chosen history lacks.
+   *
+   * @param file on that node's machine, with one line of JSON for each
+   */
+  public record Dropped(String node, int group, long actions, String file) {}
+}
