@@ -7,4 +7,4 @@
 - **Test:** `ForkedBackupTest`. Four of its six cases were seen to fail. The others guard what worked before.
 - **Considered:** To stop the uploader of an earlier lineage. It would have to read all heads in each round, and a cluster that was put back from copies could never upload again.
 - **Cost:** Once a group was resumed, each plan reads those indexes too. If the resumed side is discarded without a choice, the backup's latest time stands still until the other side's leaders change.
-- **What stays:** The rule ignores the later choice. A time for which only the left-out side has uploaded still gives that side. Both are the two histories of [K215](K215-forked-group-serves-on.md).
+- **Later:** A restore to such a time is refused unless it names a side. Before that, the rule ignored the later choice. A time for which only the left-out side has uploaded still gives that side. Both are the two histories of [K215](K215-forked-group-serves-on.md).

@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -47,6 +48,24 @@ public final class Cut {
   /** Of the heap, for a store and the log that is on its way to it. */
   private static final long BYTES_PER_GROUP = 192 << 20;
 
+  /** One of a forked group's histories. */
+  public enum Side {
+    RESUMED(1),
+    /** That of the nodes which the resume had named as gone. */
+    LEFT_OUT(2);
+
+    private final int mark;
+
+    Side(int mark) {
+      this.mark = mark;
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
   /** The base is null if the chunks begin with the group's first batch. */
   record Group(
       Incarnation source,
@@ -72,12 +91,23 @@ public final class Cut {
   private final Incarnation source;
   private final long micros;
   private final Deployed deployed;
+  private final List<Integer> forked;
+  private final @Nullable Side side;
   final List<Group> groups;
 
   /** No cut from this one on needs an earlier log file. */
   final long oldestLog;
 
-  Cut(Incarnation source, long micros, Deployed deployed, List<Group> groups, long oldestLog) {
+  Cut(
+      Incarnation source,
+      long micros,
+      Deployed deployed,
+      List<Group> groups,
+      long oldestLog,
+      List<Integer> forked,
+      @Nullable Side side) {
+    this.forked = forked;
+    this.side = side;
     this.source = source;
     this.micros = micros;
     this.deployed = deployed;
@@ -101,6 +131,32 @@ public final class Cut {
         .filter(it -> it.through < micros)
         .forEach(it -> ends.put(it.number, it.through));
     return ends;
+  }
+
+  /** The groups that had two histories at its time, unless it is of a named side. */
+  public List<Integer> undecided() {
+    return side == null ? forked : List.of();
+  }
+
+  /** The same time in one of those histories. */
+  public Cut of(Side named) {
+    return forked.isEmpty()
+        ? this
+        : new CutPlanner(source, micros, CutPlanner.Purpose.CLUSTER).plan(named);
+  }
+
+  /** Tells it from other cuts of its time. */
+  public int digest() {
+    return stragglers().hashCode() + (side == null ? 0 : side.mark);
+  }
+
+  /** The side that has a digest, or else this. */
+  public Cut matching(int digest) {
+    return Stream.of(Side.values())
+        .filter(it -> stragglers().hashCode() + it.mark == digest)
+        .findAny()
+        .map(this::of)
+        .orElse(this);
   }
 
   /** That of the group which ends first. */

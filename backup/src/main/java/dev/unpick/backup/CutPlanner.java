@@ -52,8 +52,8 @@ final class CutPlanner {
   /** By group, its last progress. */
   private final Map<Integer, Progress> heads;
 
-  /** By group. What an earlier lineage says of the cut's time does not count. */
-  private final Map<Integer, Long> lineages;
+  private final Lineages lineages;
+  private Cut.@Nullable Side side;
 
   /** The coordinator's node may have run without some of these. */
   private final int leastGroups;
@@ -81,7 +81,8 @@ final class CutPlanner {
     List<Heads.Head> all = source.heads().read();
     heads = purpose == Purpose.COORDINATOR ? Map.of() : Heads.merge(all);
     lineages = Lineages.at(source, all, time);
-    lineages.keySet().removeAll(stragglers.keySet());
+    lineages.latest().keySet().removeAll(stragglers.keySet());
+    lineages.forks().keySet().removeAll(stragglers.keySet());
     leastGroups =
         heads.values().stream()
             .filter(it -> it.mayHaveRunBy(time))
@@ -92,13 +93,21 @@ final class CutPlanner {
   private static Cut planParent(Incarnation child) {
     Parent parent =
         child.parent().orElseThrow(() -> BackupException.missing(child.name() + "/parent"));
-    Cut cut = new CutPlanner(child.sibling(parent), parent.micros(), Purpose.CLUSTER).plan();
+    Cut cut =
+        new CutPlanner(child.sibling(parent), parent.micros(), Purpose.CLUSTER)
+            .plan()
+            .matching(parent.stragglers());
     if (!Parent.of(cut).equals(parent)) {
       throw new BackupException(
           "Some groups of %s were never backed up, and %s has changed since it was restored"
               .formatted(child.name(), parent.incarnation()));
     }
     return cut;
+  }
+
+  Cut plan(Cut.Side named) {
+    side = named;
+    return plan();
   }
 
   Cut plan() {
@@ -119,7 +128,13 @@ final class CutPlanner {
     }
     require(Search::isWhole);
     return new Cut(
-        source, time, wholeLayout(), groups().mapToObj(this::result).toList(), oldestLog);
+        source,
+        time,
+        wholeLayout(),
+        groups().mapToObj(this::result).toList(),
+        oldestLog,
+        List.copyOf(lineages.forks().keySet()),
+        side);
   }
 
   /** What the coordinator's node ran, or else one that knew of all the groups. */
@@ -263,9 +278,7 @@ final class CutPlanner {
 
     /** A chain whose first base never arrived, or came later, vouches for nothing. */
     boolean endAt(Progress progress) {
-      if (end != null
-          || progress.through() < through
-          || progress.lineage() < lineages.getOrDefault(group, 0L)) {
+      if (end != null || progress.through() < through || !lineages.counts(progress, side)) {
         return false;
       }
       base =

@@ -1,37 +1,72 @@
 package dev.unpick.backup;
 
 import dev.unpick.backup.objects.BackupException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Nodes that a resume has left out may go on uploading, so two histories of a group can vouch for
- * one time. That of the later resume counts, as it does when the nodes meet.
+ * one time. Then a restore has to name its side. For anything else the later resume counts.
+ *
+ * @param latest by group, the latest lineage that vouches for the time
+ * @param forks by group, if it had two histories then
  */
-final class Lineages {
+record Lineages(Map<Integer, Long> latest, SortedMap<Integer, Fork> forks) {
   /** Longer than an election keeps a group out of every node's files. */
   private static final long ELECTION_MICROS = TimeUnit.SECONDS.toMicros(30);
 
-  private Lineages() {}
+  record Fork(long leftOut, long resumed) {}
 
-  /** By group, the latest that it was in at a time. */
-  static Map<Integer, Long> at(Incarnation source, List<Heads.Head> heads, long time) {
+  static Lineages at(Incarnation source, List<Heads.Head> heads, long time) {
     List<Progress> last = heads.stream().flatMap(it -> it.groups().stream()).toList();
     Stream<LogFile> logs =
         last.stream().allMatch(it -> it.lineage() == 0)
             ? Stream.empty()
             : nextOfEachNode(source, heads, time);
-    return Stream.concat(
+    var lineages = new Lineages(new HashMap<>(), new TreeMap<>());
+    Stream.concat(
             last.stream(),
             logs.gather(Gatherers.mapConcurrent(Incarnation.REQUESTS, it -> read(source, it)))
                 .flatMap(List::stream))
-        .filter(it -> it.spans(time))
-        .collect(Collectors.toMap(Progress::group, Progress::lineage, Math::max, HashMap::new));
+        .filter(it -> it.hasBegunBy(time))
+        .collect(Collectors.groupingBy(Progress::group))
+        .forEach((group, begun) -> lineages.note(group, begun, time));
+    return lineages;
+  }
+
+  /** The resumed side counts though it has uploaded nothing of that very time. */
+  private void note(int group, List<Progress> begun, long time) {
+    Progress resumed =
+        Collections.max(
+            begun,
+            Comparator.comparingLong(Progress::lineage).thenComparingLong(Progress::through));
+    for (Progress each : begun) {
+      if (time <= each.through()) {
+        latest.merge(group, each.lineage(), Math::max);
+        if (resumed.outranks(each.lineage(), each.chain())) {
+          forks.put(group, new Fork(each.lineage(), resumed.lineage()));
+        }
+      }
+    }
+  }
+
+  /** Whether what a progress says of the time counts, for a side or for none. */
+  boolean counts(Progress progress, Cut.@Nullable Side side) {
+    Fork fork = forks.get(progress.group());
+    if (fork == null || side == null) {
+      return progress.lineage() >= latest.getOrDefault(progress.group(), 0L);
+    }
+    return progress.lineage() == (side == Cut.Side.RESUMED ? fork.resumed : fork.leftOut);
   }
 
   private static Stream<LogFile> nextOfEachNode(

@@ -68,9 +68,9 @@ record Progress(
             && through - Math.max(checked, last.time().origin()) >= BASE_EVERY_MICROS);
   }
 
-  /** Whether the group was in this lineage, and this chain, at a time. */
-  boolean spans(long micros) {
-    return Math.max(TimeUnit.MILLISECONDS.toMicros(lineage), chain) <= micros && micros <= through;
+  /** Whether this lineage, and this chain, had begun by a time. */
+  boolean hasBegunBy(long micros) {
+    return Math.max(TimeUnit.MILLISECONDS.toMicros(lineage), chain) <= micros;
   }
 
   /** Whether a chain that begins at a time is of nodes that a resume had left out of this one. */

@@ -47,9 +47,9 @@ public final class Uploaders {
   }
 
   private long lastUploadOf(String node) {
-    return own.heads().stream()
+    return own.heads().noted().stream()
         .filter(head -> head.node().equals(node))
-        .mapToLong(Incarnation.Head::time)
+        .mapToLong(Heads.Head::time)
         .findAny()
         .orElse(0);
   }

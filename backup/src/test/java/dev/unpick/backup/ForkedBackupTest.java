@@ -58,6 +58,27 @@ class ForkedBackupTest {
   }
 
   @Test
+  void eitherSideCanBeNamed_andHasToBe() throws IOException {
+    for (int round = 0; round < 2; round++) {
+      bothWork();
+      elect(leftOut, 0);
+      bothWork();
+    }
+    leftOut.shipAll();
+
+    assertThat(resumed.backup.cutAt(Window.instant(saved.getFirst())).undecided()).isEmpty();
+    for (long at : saved.subList(1, saved.size())) {
+      Cut cut = resumed.backup.cutAt(Window.instant(at));
+      assertThat(cut.undecided()).hasSameSizeAs(resumed.groups);
+      Cut other = cut.of(Cut.Side.LEFT_OUT);
+      assertThat(other.undecided()).isEmpty();
+      leftOut.assertRestores(other);
+      leftOut.assertRestores(cut.matching(other.digest()));
+      resumed.assertRestores(cut.of(Cut.Side.RESUMED));
+    }
+  }
+
+  @Test
   void soHasTheLatest_thoughTheOtherSideUploadedLast() throws IOException {
     bothWork();
     write(leftOut);

@@ -28,12 +28,19 @@ final class CutOptions {
       description = "Take --at as a commit time, and not by the nodes' clocks.")
   private boolean isCommitTime;
 
+  @Option(
+      names = "--side",
+      paramLabel = "SIDE",
+      description = "If a group had forked at that time: resumed, or left-out.")
+  private Cut.@Nullable Side side;
+
   boolean areGiven() {
-    return at != null || incarnation != null;
+    return at != null || side != null || incarnation != null;
   }
 
   Cut of(Backup backup, Terminal terminal) {
     Cut cut = isCommitTime ? backup.cut(incarnation, at) : backup.cutByWall(incarnation, at);
+    cut = side == null ? cut : cut.of(side);
     if (!cut.stragglers().isEmpty()) {
       terminal.warn(
           "The backup of the groups %s ends before %s, the earliest at %s. They were down or could not upload, and go back to where they end"

@@ -75,11 +75,13 @@ public final class RestoreCommand extends TerminalCommand {
     ClusterRestore.Ticket given = ticket == null ? null : ClusterRestore.Ticket.parse(ticket);
     if (given != null && moment.areGiven()) {
       throw new CommandFailure(
-          "A ticket says what to restore, so --at and --incarnation cannot go with one");
+          "A ticket says what to restore, so --at, --side and --incarnation cannot go with one");
     }
     try (Backup backup = source.open()) {
       Cut cut =
-          given == null ? moment.of(backup, terminal) : backup.cut(given.source(), given.cut());
+          given == null
+              ? moment.of(backup, terminal)
+              : backup.cut(given.source(), given.cut()).matching(given.stragglers());
       Instant time = cut.wallTime();
       var restore =
           new ClusterRestore(
