@@ -53,6 +53,7 @@ public record Layout(
   /**
    * See {@link CellChange} for the scale. Only the database needs a type's attributes and modifier.
    *
+   * @param touched true if an undo sets it to the present. It then counts as generated
    * @param places its fixed decimal places, if they are too many for a scale
    */
   @JsonIgnoreProperties({"attributes", "modifier"})
@@ -63,7 +64,8 @@ public record Layout(
       long type,
       @Nullable Integer scale,
       @Nullable Integer places,
-      @Nullable List<String> labels) {}
+      @Nullable List<String> labels,
+      @Nullable Boolean touched) {}
 
   /**
    * A foreign key, with its slots in the order of the other table's primary key. Format 1 gave a

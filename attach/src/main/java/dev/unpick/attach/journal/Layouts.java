@@ -29,7 +29,7 @@ public final class Layouts {
   /** By a layout's id, that of its table's next one. */
   private final Map<Long, Long> successors = new ConcurrentHashMap<>();
 
-  /** By generation and slot, the id of the first layout that lacks a column. */
+  /** By generation and slot, the id of the first layout in which a column is no cell. */
   private final Map<Long, Map<Integer, Long>> drops = new ConcurrentHashMap<>();
 
   /** By a table's name and the slots by which it is sought, the first layout that did so. */
@@ -88,10 +88,11 @@ public final class Layouts {
     successors.put(earlier.id(), next.id());
     for (Layout.Column column : earlier.columns()) {
       if (earlier.generation() == next.generation()
-          && next.columns().stream().noneMatch(it -> it.slot() == column.slot())) {
+          && next.columns().stream()
+              .noneMatch(it -> it.slot() == column.slot() && it.touched() == null)) {
         drops
             .computeIfAbsent(next.generation(), _ -> new ConcurrentSkipListMap<>())
-            .put(column.slot(), next.id());
+            .putIfAbsent(column.slot(), next.id());
       }
     }
   }

@@ -188,8 +188,8 @@ final class LiveTable {
   void insert(List<Image> rows) throws SQLException {
     if (!rows.isEmpty()) {
       String statement =
-          "insert into %s as t (%s) overriding system value select * from %s returning unpick.image(t.*)"
-              .formatted(name, names("", stored()), values(stored()));
+          "insert into %s as t (%s) overriding system value select %s from %s returning unpick.image(t.*)"
+              .formatted(name, targets(stored()), sources(stored()), values(stored()));
       expect(rows, images(statement, arrays(stored(), rows)))
           .forEach(row -> written.add(new Written(null, row)));
     }
@@ -214,12 +214,25 @@ final class LiveTable {
       List<Layout.Column> sent = Stream.concat(key.stream(), set.stream()).distinct().toList();
       String statement =
           "update only %s t set (%s) = row(%s) from %s where %s returning unpick.image(t.*)"
-              .formatted(name, names("", set), names("v.", set), values(sent), sameKey());
+              .formatted(name, targets(set), sources(set), values(sent), sameKey());
       for (Image row :
           expect(group.getValue(), images(statement, arrays(sent, group.getValue())))) {
         written.add(new Written(actual.get(layout.nameOf(row)), row));
       }
     }
+  }
+
+  /** Some columns to be written, and those that are touched with them. */
+  private String targets(List<Layout.Column> columns) {
+    return names("", Stream.concat(columns.stream(), touched().stream()).toList());
+  }
+
+  private String sources(List<Layout.Column> columns) {
+    return names("v.", columns) + ", pg_catalog.clock_timestamp()".repeat(touched().size());
+  }
+
+  private List<Layout.Column> touched() {
+    return layout.columns().stream().filter(column -> column.touched() != null).toList();
   }
 
   private String sameKey() {

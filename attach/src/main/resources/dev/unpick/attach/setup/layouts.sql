@@ -1,4 +1,30 @@
 -- A table's columns, and whether its rows keep their meaning when those change.
+-- The columns that an undo sets to the present. Like a generated one, such a column is no cell.
+create table if not exists unpick.touched (rel regclass, name name, primary key (rel, name));
+
+create or replace function unpick.may_touch(rel oid, slot int2) returns boolean language sql stable set search_path = pg_catalog, pg_temp as $$
+  select atttypid in ('timestamp'::regtype, 'timestamptz'::regtype) and attgenerated = ''
+    and not exists (select from pg_constraint where conrelid = rel and contype = 'p' and slot = any (conkey))
+  from pg_attribute where (attrelid, attnum) = (rel, slot)
+$$;
+
+create or replace function unpick.touch(given text, wanted boolean) returns void language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  named record;
+begin
+  select attrelid, attname, attnum into named from pg_attribute join pg_class c on c.oid = attrelid join pg_namespace n on n.oid = relnamespace
+    where relkind in ('r', 'p') and attnum > 0 and concat_ws('.', nullif(nspname, 'public'), relname, attname) = given;
+  if not found then
+    raise undefined_column using message = format('There is no column %s to touch. Name it as TABLE.COLUMN', given);
+  elsif not wanted then
+    delete from unpick.touched where (rel, name) = (named.attrelid, named.attname);
+  elsif unpick.may_touch(named.attrelid, named.attnum) and exists (select from pg_constraint where conrelid = named.attrelid and contype = 'p') then
+    insert into unpick.touched values (named.attrelid, named.attname) on conflict do nothing;
+  else
+    raise datatype_mismatch using message = format('%s cannot be touched. It must be a timestamp beside its table''s primary key', given);
+  end if;
+end $$;
+
 create or replace function unpick.describe(rel oid) returns jsonb language sql stable set search_path = pg_catalog, pg_temp as $$
   with family as (select rel as oid union select relid from pg_partition_ancestors(rel)),
   -- The keys to a parent's partitions are only on the table that declared them, whose columns may have other numbers.
@@ -21,6 +47,8 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
       select jsonb_build_object('slot', attnum - 1, 'name', attname, 'generated', attgenerated <> '', 'type', base::int8,
         'scale', case when base in ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) then 0
           when base = 'numeric'::regtype then case when (modifier - 4) & 2047 <= 18 then (modifier - 4) & 2047 else -1 end end)
+        || case when exists (select from unpick.touched o join family on o.rel = family.oid where o.name = attname)
+          and unpick.may_touch(attrelid, attnum) then '{"generated": true, "touched": true}'::jsonb else '{}' end
         || case when modifier >= 0 then jsonb_build_object('modifier', modifier) else '{}' end
         || case when base = 'numeric'::regtype and (modifier - 4) & 2047 between 19 and 1000
           then jsonb_build_object('places', (modifier - 4) & 2047) else '{}' end
@@ -63,7 +91,7 @@ $$;
 create or replace function unpick.keeps_values(a jsonb, b jsonb, names_rows boolean, rewritten boolean, restored boolean)
 returns boolean language sql stable set search_path = pg_catalog, pg_temp as $$
   select case
-    when a -> 'generated' <> b -> 'generated' or a -> 'attributes' <> b -> 'attributes' then false
+    when a -> 'generated' <> b -> 'generated' and not b ? 'touched' or a -> 'attributes' <> b -> 'attributes' then false
     when scale >= 0 and b ->> 'scale' is not null then
       next_scale = scale or next_scale > scale and not names_rows or next_scale < 0 and not b ? 'modifier'
     when rewritten and a -> 'modifier' is distinct from b -> 'modifier' then false
@@ -128,8 +156,12 @@ declare
   next_id bigint;
 begin
   for locked in 0..1 loop
-    described := unpick.describe(target);
     select * into earlier from unpick.layouts where rel = target and not dropped order by id desc limit 1;
+    update unpick.touched o set name = attname
+      from jsonb_path_query(earlier.body, '$.columns[*] ? (@.touched == true)') was
+        join pg_attribute on (attrelid, attnum - 1) = (earlier.oid, (was ->> 'slot')::int) and attrelid = target and not attisdropped
+      where o.name = was ->> 'name' and o.name <> attname and o.rel in (select target union select relid from pg_partition_ancestors(target));
+    described := unpick.describe(target);
     -- A key that is dropped is usually about to be added again. An undo finds out if it has been broken.
     if described -> 'key' = '[]' and cause <> 'installation' and earlier.oid = target and earlier.body -> 'key' <@ (
         select jsonb_agg(attnum - 1) from pg_attribute where attrelid = target and attnum > 0 and attnotnull) then

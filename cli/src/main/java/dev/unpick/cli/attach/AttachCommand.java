@@ -106,7 +106,7 @@ public final class AttachCommand {
                           service,
                           coverage.pools(sql),
                           coverage.excluded(sql),
-                          coverage.naming() + coverage.rules(sql, this::callees)))
+                          coverage.settings(sql) + coverage.rules(sql, this::callees)))
               + (takeOver ? "update unpick.installation set owner = null;\n" : "");
       terminal.say("begin;\n" + script + "commit;");
       return Map.of("sql", script);

@@ -59,11 +59,28 @@ final class Coverage {
       description = "Refuse a pool's writes unless it has named its principal.")
   private @Nullable Boolean requiresName;
 
-  /** SQL that changes whether pools must name their principals, if that is asked for. */
-  String naming() {
-    return requiresName == null
-        ? ""
-        : "update unpick.installation set requires_name = " + requiresName + ";\n";
+  @Option(
+      names = "--touch",
+      paramLabel = "[SCHEMA.]TABLE.COLUMN",
+      description = "A timestamp that an undo sets to the present, so that copies hear of it.")
+  private List<String> touched = new ArrayList<>();
+
+  @Option(
+      names = "--no-touch",
+      paramLabel = "[SCHEMA.]TABLE.COLUMN",
+      description =
+          "One that is touched no longer. Its table's earlier work can then not be undone.")
+  private List<String> untouched = new ArrayList<>();
+
+  /** SQL that changes the naming of principals and the touched columns, as far as that is asked. */
+  String settings(Sql sql) throws SQLException {
+    String calls =
+        "select format(E'select unpick.touch(%L, %L);\\n', unnest(?::text[]), ?::boolean)";
+    return (requiresName == null
+            ? ""
+            : "update unpick.installation set requires_name = " + requiresName + ";\n")
+        + String.join("", sql.texts(calls, touched, true))
+        + String.join("", sql.texts(calls, untouched, false));
   }
 
   @Option(
@@ -165,7 +182,7 @@ final class Coverage {
       throws SQLException, InterruptedException {
     String name = Attached.service(service).name();
     survey(sql, terminal);
-    Installation.install(sql, name, pools(sql), excluded(sql), naming() + rules(sql, cluster));
+    Installation.install(sql, name, pools(sql), excluded(sql), settings(sql) + rules(sql, cluster));
     terminal.say("\nInstalled. Each transaction is recorded from now on.");
     return Installation.require(sql, name);
   }
