@@ -163,7 +163,13 @@ final class Rulings {
                 || request.via().contains(revoke.principal());
         long time = action.wallMicros();
         boolean inRange = !unsure && time >= revoke.sinceMicros() && time < revoke.untilMicros();
-        boolean slippedIn = unsure ? mayFollow(revoke, action) : follows(revoke, action);
+        long ownTime = time + request.aheadMicros();
+        boolean ownTimeInRange =
+            ownTime != time
+                && ownTime + 60_000_000 >= revoke.sinceMicros()
+                && ownTime - 60_000_000 < revoke.untilMicros();
+        boolean slippedIn =
+            unsure ? ownTimeInRange || mayFollow(revoke, action) : follows(revoke, action);
         if (named
             && clock >= revocation.fromClock
             && clock < revocation.untilClock

@@ -7,17 +7,22 @@ import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Keeps the database's blocks as its own cluster has them. It never reads the journal. */
 public final class Blocker {
+  private static final Duration SURVEY_PAUSE = Duration.ofSeconds(20);
+
   private final Sql sql;
   private final Installation installation;
   private final Function<Sync, Synced> partition;
   private final Blocks blocks;
   private List<String> blocked;
+  private String unrecorded = "";
+  private long surveyedNanos = System.nanoTime() - SURVEY_PAUSE.toNanos();
   private volatile long inForce = Sync.NO_VERSION;
 
   /**
@@ -41,7 +46,12 @@ public final class Blocker {
   }
 
   public void work() throws SQLException {
-    Synced state = partition.apply(Sync.blocking(installation.journal(), blocked));
+    if (System.nanoTime() - surveyedNanos >= SURVEY_PAUSE.toNanos()) {
+      surveyedNanos = System.nanoTime();
+      unrecorded =
+          String.join(", ", sql.texts("select unpick.legible(unpick.out_of_reach()) limit 10"));
+    }
+    Synced state = partition.apply(Sync.blocking(installation.journal(), blocked, unrecorded));
     installation.requireOwner(sql, state);
     blocked = requireNonNull(state.blocked());
     inForce = blocks.enforce(blocked) ? state.revocations() : Sync.NO_VERSION;

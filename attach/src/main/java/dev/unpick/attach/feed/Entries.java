@@ -135,7 +135,14 @@ final class Entries {
       @Nullable String to,
       @Nullable Addition addition) {
     return new CellChange(
-        column.name(), column.slot(), edit.layout().firstScale(column), how, from, to, addition);
+        column.name(),
+        column.slot(),
+        edit.layout().firstScale(column),
+        how,
+        from,
+        to,
+        addition,
+        edit.intent().perhaps().contains(column.slot()) ? true : null);
   }
 
   private static RowChange copy(Edit edit) {

@@ -12,18 +12,20 @@ import java.util.TreeMap;
  * @param named the slots that it surely assigned, perhaps the values that they had
  * @param added those of them that it gave their own value, plus or minus a constant
  * @param blind it chose the row by its key alone, and returned nothing
+ * @param perhaps the slots that it may have assigned the values that they had
  */
-public record Intent(List<Integer> named, Map<Integer, Increment> added, boolean blind) {
+public record Intent(
+    List<Integer> named, Map<Integer, Increment> added, boolean blind, List<Integer> perhaps) {
   static final Intent NONE = naming(List.of());
 
   static Intent naming(List<Integer> slots) {
-    return new Intent(slots, Map.of(), false);
+    return new Intent(slots, Map.of(), false, List.of());
   }
 
   void write(Encoder out) {
     out.list(named, Encoder::count).list(added.keySet(), Encoder::count);
     added.values().forEach(increment -> increment.write(out));
-    out.flag(blind);
+    out.flag(blind).list(perhaps, Encoder::count);
   }
 
   static Intent read(Decoder in, int format) {
@@ -32,6 +34,6 @@ public record Intent(List<Integer> named, Map<Integer, Increment> added, boolean
     for (int slot : in.list(Decoder::count)) {
       added.put(slot, format == 1 ? Increment.PLAIN : Increment.read(in));
     }
-    return new Intent(named, added, in.flag());
+    return new Intent(named, added, in.flag(), format < 4 ? List.of() : in.list(Decoder::count));
   }
 }

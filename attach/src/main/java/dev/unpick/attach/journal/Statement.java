@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -81,12 +82,17 @@ final class Statement {
     var possible = new ArrayList<List<Integer>>();
     own.stream().filter(slots -> explains(slots, changed)).forEach(possible::add);
     throughViews.forEach(slots -> possible.add(slots.containsAll(changed) ? slots : List.of()));
-    if (possible.isEmpty() || (mayCascade && isCascade(changed, table.body().parents()))) {
-      return Intent.NONE;
-    }
-    var proved = new ArrayList<>(possible.getFirst());
+    boolean cascades = mayCascade && isCascade(changed, table.body().parents());
+    var proved = new ArrayList<>(possible.isEmpty() || cascades ? List.of() : possible.getFirst());
     possible.forEach(proved::retainAll);
-    return Intent.naming(proved);
+    boolean understood = possible.isEmpty() ? cascades : !possible.contains(List.<Integer>of());
+    List<Integer> perhaps =
+        table.columns().stream()
+            .map(Layout.Column::slot)
+            .filter(slot -> !proved.contains(slot) && !changed.contains(slot))
+            .filter(slot -> !understood || possible.stream().anyMatch(it -> it.contains(slot)))
+            .toList();
+    return new Intent(proved, Map.of(), false, perhaps);
   }
 
   /** A trigger can change more than its statement did. */
@@ -129,7 +135,7 @@ final class Statement {
             && !rest.has("returning")
             && isByKey(rest.after("where"))
             && !mayBeAView(target, views);
-    return new Intent(own.iterator().next(), added, blind);
+    return new Intent(own.iterator().next(), added, blind, List.of());
   }
 
   /** A view in another schema can have the table's name, and a condition of its own. */

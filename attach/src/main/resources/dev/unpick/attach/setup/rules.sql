@@ -14,14 +14,18 @@ declare
   missing text;
 begin
   select case when to_regclass(rel) is null or not unpick.is_watched(to_regclass(rel)) then 'the table ' || name || ', and that it is recorded'
-      when unpick.key_of(to_regclass(rel)) <> key then 'the primary key of ' || name
+      -- Its layout keeps a key that is about to be added again. Without one, a row could be sent twice.
+      when unpick.key_of(to_regclass(rel)) <> key and (unpick.key_of(to_regclass(rel)) <> '{}' or r.body ? 'send' or (
+          select l.body -> 'key' = '[]' from unpick.layouts l where l.rel = to_regclass(r.rel) order by id desc limit 1))
+        then 'the primary key of ' || name
+      when exists (select from unpick.touched o where o.rel = to_regclass(r.rel) and needs ? o.name) then 'no column of ' || name || ' that they use to be touched'
       else (select format('the column %s.%s, of the type %s', name, need.key, need.value) from jsonb_each_text(needs) need
         where not exists (
           select from pg_attribute join pg_type t on t.oid = atttypid,
             lateral (select coalesce(nullif(typbasetype, 0), atttypid), greatest(atttypmod, typtypmod)) b (base, modifier)
           where (attrelid, attname) = (to_regclass(rel), need.key) and need.value = ${KIND})
         limit 1) end
-    into missing from unpick.rules order by 1 limit 1;
+    into missing from unpick.rules r order by 1 limit 1;
   if missing is not null then
     raise dependent_objects_still_exist using message = 'The rules of Unpick need ' || missing,
       hint = 'First run `unpick attach install --rules` with rules that do not.';

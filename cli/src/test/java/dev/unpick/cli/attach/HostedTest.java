@@ -99,16 +99,24 @@ class HostedTest extends OnPostgres {
         alter table items owner to %1$s_other; alter table items add more int
         """
             .formatted(dba));
+    shop.restartAdapter();
+    shop.settle();
+    assertThat(shop.inspect().backlogs().troubles())
+        .singleElement()
+        .asString()
+        .contains("auth.users, items, theirs");
     assertThat(shop.faults()).hasSize(3).allMatch(it -> it.contains("belongs to another role"));
     assertThat(Survey.of(shop.own(), List.of(), List.of()).obstacles()).hasSize(3);
     assertThat(Survey.of(shop.own(), List.of(), List.of("auth.*")).obstacles()).hasSize(2);
 
     shop.admin.script("grant %1$s_other to %1$s".formatted(dba));
     install("shop", "--db", urlOfOwner(), "--exclude", "auth.*");
+    shop.restartAdapter();
     shop.as("bot", "insert into theirs values (1)");
     shop.revoke("bot");
 
     assertThat(shop.rows("theirs")).isEmpty();
+    assertThat(shop.inspect().backlogs().troubles()).isEmpty();
     assertThat(shop.faults()).isEmpty();
   }
 }

@@ -331,6 +331,8 @@ class RulesTest extends WithRules {
   void rulesOutlastOtherMigrationsAndInstallations() throws Exception {
     open();
     shop.admin.script("alter table lines alter pence type bigint, drop note, add gift bool");
+    shop.admin.script("alter table lines drop constraint lines_pkey");
+    shop.admin.script("alter table lines add primary key (ord, n)");
     Installation.install(shop.own(), "shop", List.of("pool"), List.of());
     shop.as("bot", BAD_TEA);
     orderAndBill("a", "tea");

@@ -13,7 +13,6 @@ import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.Version;
 import dev.unpick.terminal.ChangeText;
 import dev.unpick.terminal.RepairText;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +49,8 @@ class StatusTest extends OnPostgres {
     }
     assertShownAsMade(repair, !lost);
     assertThat(shop.asked("failed-later")).hasSize(lost ? 1 : 0);
+    shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+    assertThat(shop.unpick.questions()).map(Question::id).doesNotContain("1:steps-lost:shop");
   }
 
   private void assertShownAsMade(RepairView repair, boolean made) {
@@ -105,7 +106,8 @@ class StatusTest extends OnPostgres {
     shop.revoke("bot");
     shop.admin.script("delete from unpick.journal where last > 1; delete from unpick.steps");
     assertThatThrownBy(shop::restartAdapter).hasMessageContaining("has lost transactions");
-    KnownBug.stillBreaks(() -> assertThat(shop.asked("failed-later")).hasSize(1));
+    shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+    assertThat(shop.unpick.questions()).map(Question::id).contains("1:steps-lost:shop");
   }
 
   @Test

@@ -1,8 +1,11 @@
 package dev.unpick.cli.attach;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.attach.rules.RuleFile;
+import dev.unpick.attach.rules.RuleSet;
 import dev.unpick.attach.setup.Installation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,14 +16,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Copies of a table hear of an undo. */
 class TouchTest extends OnPostgres {
   private static String stamped(String type, String parts) {
- return
-      """
-      create table items (id int primary key, price int, at %s not null default now()) %s;
-      insert into items values (1, 1), (2, 2), (3, 3);
-      create table lines (id int primary key, item int references items);
-      create function stamp() returns trigger language plpgsql as 'begin new.at = clock_timestamp(); return new; end';
-      create trigger stamp before update on items for each row execute function stamp();
-      """.formatted(type, parts);
+    return """
+    create table items (id int primary key, price int, at %s not null default now()) %s;
+    insert into items values (1, 1), (2, 2), (3, 3);
+    create table lines (id int primary key, item int references items);
+    create function stamp() returns trigger language plpgsql as 'begin new.at = clock_timestamp(); return new; end';
+    create trigger stamp before update on items for each row execute function stamp();
+    """
+        .formatted(type, parts);
   }
 
   @ParameterizedTest
@@ -99,5 +102,17 @@ class TouchTest extends OnPostgres {
     shop.revoke("bot");
 
     assertThat(shop.rows("news")).containsExactly("(DELETE,3)", "(INSERT,3)");
+  }
+
+  @Test
+  void soIsOneThatARuleUses() throws Exception {
+    attach(stamped("timestamptz", "") + "alter table lines add at timestamptz");
+    RuleFile file = RuleFile.parse("derive: {lines.at: items.at}".getBytes(UTF_8));
+    String both =
+        "select unpick.touch('items.at', true);"
+            + RuleSet.compile(shop.own(), file, List.of(), () -> null).script();
+
+    assertThatThrownBy(() -> Installation.install(shop.own(), "shop", List.of(), List.of(), both))
+        .hasMessageContainingAll("items", "touched");
   }
 }

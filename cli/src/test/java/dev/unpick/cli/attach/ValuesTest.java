@@ -1,9 +1,11 @@
 package dev.unpick.cli.attach;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.model.api.Control;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.Decision;
 import dev.unpick.terminal.RepairText;
 import java.time.Duration;
 import java.util.List;
@@ -388,5 +390,68 @@ class ValuesTest extends OnPostgres {
     shop.as("clerk", BAD_PRICE);
     shop.revoke("bot");
     assertThat(shop.rows("items")).contains("(1,250.00,100,tea,clerk)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3600, 365 * 86400})
+  void workUnderAClockThatIsFarAheadIsAskedAboutIfARangeHasItsTime(long ahead) throws Exception {
+    attach(ITEMS);
+    long since = shop.unpick.now().getEpochSecond() + ahead;
+    shop.as("bot", "update items set stock = 1 where id = 2");
+    shop.admin.run("update unpick.inbox set at = to_timestamp(?)", since - 600);
+    shop.feed();
+    shop.as("bot", BAD_PRICE);
+    shop.admin.run("update unpick.inbox set at = to_timestamp(?)", since + 1);
+    shop.feed();
+    shop.unpick.advance(Duration.ofHours(2));
+
+    var range = new Ruling.Revoke("bot", since * 1_000_000, Long.MAX_VALUE);
+    shop.order(new Control.Revoke(shop.unpick.author(), List.of(range), true));
+    assertThat(shop.asked("maybe-slipped")).hasSize(1);
+    shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+    assertThat(shop.asked("maybe-slipped")).isEmpty();
+    shop.order(new Control.Revoke(shop.unpick.author(), List.of(range), true));
+    shop.decide("undo", shop.asked("maybe-slipped").getFirst(), "");
+
+    assertThat(shop.rows("items")).containsExactly("(1,2.50,100,tea)", "(2,3.20,1,bun)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          rows    | 250.00 | update items set price = 250 where id = 1; update items set note = 'x' where id = 2
+          changes | 2.50   | update items set note = note where id = 1; update items set price = price where id = 2
+          rows    | 250.00 | update shelf set cost = 250 where id = 1; update items set note = 'x' where id = 2
+          """)
+  void aWrongValueThatMayHaveBeenAssignedIsNotKeptWithoutSayingWhatWasMeant(
+      String meant, String price, String query) throws Exception {
+    attach(ITEMS + "create view shelf as select id, price as cost from items");
+    shop.as("bot", BAD_PRICE);
+    shop.inWholeQueries("clerk", query);
+    shop.revoke("bot");
+    Decision asked = shop.asked("wrong-row").getFirst();
+
+    assertThatThrownBy(() -> shop.decide("keep", asked, ""))
+        .hasMessageContaining("[undo, replace]");
+    shop.decide("replace", asked, "{\"as\": \"" + meant + "\"}");
+
+    assertThat(shop.admin.texts("select price from items where id = 1")).containsExactly(price);
+    assertThat(shop.asked("wrong-row")).isEmpty();
+  }
+
+  @Test
+  void itIsKeptIfNoneOfTheQuerysUpdatesNamesThatColumn() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    shop.inWholeQueries(
+        "clerk",
+        "update items set note = 'x' where id = 1; update items set stock = 1 where id = 2");
+    shop.revoke("bot");
+
+    shop.decide("keep", shop.asked("wrong-row").getFirst(), "");
+
+    assertThat(shop.rows("items")).contains("(1,2.50,100,x)");
   }
 }

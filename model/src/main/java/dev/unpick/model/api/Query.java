@@ -246,6 +246,7 @@ public sealed interface Query extends Command {
       long gatedSeconds,
       String gatedBy,
       long unreportedSeconds,
+      String unrecordedTables,
       long everParked)
       implements Answer {}
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param slot the column's number in its table, which a rename keeps
  * @param scale the decimal places of an exact number, {@link #ANY_SCALE}, or null for other types
  * @param addition of an add, unless it is plainly the difference between the values
+ * @param perhapsSet true if it left the value as it was, and its SQL may have assigned that
  */
 public record CellChange(
     String column,
@@ -20,7 +21,8 @@ public record CellChange(
     How how,
     @Nullable String before,
     @Nullable String after,
-    @Nullable Addition addition) {
+    @Nullable Addition addition,
+    @Nullable Boolean perhapsSet) {
   public static final int ANY_SCALE = -1;
 
   /** Longer values are reported by a digest, and a change of one is never an add. */
@@ -54,6 +56,17 @@ public record CellChange(
       }
       return recast == Recast.ADDS && exact && difference(before, after) != null ? ADD : SET;
     }
+  }
+
+  public CellChange(
+      String column,
+      int slot,
+      @Nullable Integer scale,
+      How how,
+      @Nullable String before,
+      @Nullable String after,
+      @Nullable Addition addition) {
+    this(column, slot, scale, how, before, after, addition, null);
   }
 
   /** For a digest, or a value that looks like one. Release 0.5.0 marked neither. */

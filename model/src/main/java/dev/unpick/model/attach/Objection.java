@@ -33,6 +33,9 @@ public record Objection(String subject, String detail, List<Change> wrong, @Null
   /** Before a database that has lost transactions which had sent rows. */
   public static final String LOST = "+lost:";
 
+  /** Before a wrong column that it may have assigned the value that was there. */
+  public static final String PERHAPS_SET = "+perhaps-set:";
+
   public Objection(String subject, String detail) {
     this(subject, detail, List.of(), null);
   }
@@ -45,6 +48,9 @@ public record Objection(String subject, String detail, List<Change> wrong, @Null
           "Wrote %s, which its rule does not explain, and may rest on a wrong value"
               .formatted(named);
       case BESIDE -> "Wrote only %s, which was not wrong, beside a value that was".formatted(named);
+      case PERHAPS_SET ->
+          "May have assigned %s the wrong value that it had. Its SQL does not show which"
+              .formatted(named);
       case UNSENT ->
           "Inserted a row in %s that could not be sent. Insert a sound one in its place"
               .formatted(named);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param blocks the principals whom the database refuses, if it says so
  * @param lostAfter the journal has lost what followed this entry. It asks for the steps that it had
  *     confirmed since, and its outcomes say which of those stand
+ * @param unrecorded with the blocks: some tables that the installation has no right to record
  */
 public record Sync(
     long journal,
@@ -37,7 +38,8 @@ public record Sync(
     boolean detach,
     @Nullable Mark reached,
     @Nullable List<String> blocks,
-    @Nullable Long lostAfter) {
+    @Nullable Long lostAfter,
+    @Nullable String unrecorded) {
 
   /** Not 0, at which nobody is revoked: the database may have blocks that a restore has lost. */
   public static final long NO_VERSION = -1;
@@ -120,9 +122,10 @@ public record Sync(
     return draft.build();
   }
 
-  public static Sync blocking(long journal, List<String> blocks) {
+  public static Sync blocking(long journal, List<String> blocks, String unrecorded) {
     var draft = new Draft(journal, NO_VERSION);
     draft.blocks = blocks;
+    draft.unrecorded = unrecorded;
     return draft.build();
   }
 
@@ -141,8 +144,20 @@ public record Sync(
 
   public Sync reaching(Mark mark) {
     return new Sync(
-        journal, enforced, tables, entries, current, exposures, outcomes, room, anew, detach, mark,
-        blocks, lostAfter);
+        journal,
+        enforced,
+        tables,
+        entries,
+        current,
+        exposures,
+        outcomes,
+        room,
+        anew,
+        detach,
+        mark,
+        blocks,
+        lostAfter,
+        unrecorded);
   }
 
   /** It starts with nothing to say. */
@@ -159,6 +174,7 @@ public record Sync(
     boolean detach;
     @Nullable List<String> blocks;
     @Nullable Long lostAfter;
+    @Nullable String unrecorded;
 
     Draft(long journal, long enforced) {
       this.journal = journal;
@@ -167,8 +183,20 @@ public record Sync(
 
     Sync build() {
       return new Sync(
-          journal, enforced, tables, entries, current, exposures, outcomes, room, anew, detach,
-          null, blocks, lostAfter);
+          journal,
+          enforced,
+          tables,
+          entries,
+          current,
+          exposures,
+          outcomes,
+          room,
+          anew,
+          detach,
+          null,
+          blocks,
+          lostAfter,
+          unrecorded);
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Why an action ran. */
@@ -14,7 +15,8 @@ public sealed interface Origin {
    * @param via the principals and grants through which the principal got its authority, and its
    *     labels
    * @param idempotencyKey empty if there was none
-   * @param fingerprint the hash of the request as sent, for a key's reuse
+   * @param fingerprint the hash of the request as sent, for a key's reuse. A reported one has no
+   *     key, and has here the minutes by which its own time was ahead of the one that it was given
    * @param digest of a save as sent, whose action records only what it changed. A reported request
    *     has a fixed one. Otherwise it is empty
    * @param sender of a posting: the action whose effect it is, unless that was before release 0.4.0
@@ -37,7 +39,17 @@ public sealed interface Origin {
      * One that has happened in an attached database, at its own time, and is told of afterwards.
      */
     public static Request reported(String principal, List<String> via) {
-      return new Request(principal, via, "", 0, REPORTED, null);
+      return reported(principal, via, 0);
+    }
+
+    public static Request reported(String principal, List<String> via, long aheadMicros) {
+      int minutes = Math.clamp(TimeUnit.MICROSECONDS.toMinutes(aheadMicros), 0, Integer.MAX_VALUE);
+      return new Request(principal, via, "", minutes, REPORTED, null);
+    }
+
+    /** To within a minute, how far its database's clock was ahead, if its time was cut back. */
+    public long aheadMicros() {
+      return isReported() ? TimeUnit.MINUTES.toMicros(fingerprint) : 0;
     }
 
     public boolean isReported() {

@@ -9,6 +9,7 @@ import dev.unpick.model.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** An order about recorded actions. A repair applies a list of them on top of all earlier ones. */
@@ -160,15 +161,25 @@ public sealed interface Ruling {
               || (cuts != null && cuts.containsKey(action.position().partition())));
     }
 
-    /** Whether an action that it does not cover may have come after the order all the same. */
+    /** Whether an action that it does not cover may be meant, or have come after the order. */
     public boolean mayHaveSlipped(Action action) {
+      return action.origin() instanceof Origin.Request request
+          && request.isBy(principal)
+          && (lastClock == null || action.position().clock() <= lastClock)
+          && (mayFollow(action) || spansItsOwnTime(action, request.aheadMicros()));
+    }
+
+    private boolean mayFollow(Action action) {
       return unsureMicros != null
           && (unsureMicros <= action.wallMicros()
               || knownClock(action.position().partition()) != null)
-          && action.origin() instanceof Origin.Request request
-          && request.isBy(principal)
-          && (lastClock == null || action.position().clock() <= lastClock)
           && !isPrior(action.position());
+    }
+
+    private boolean spansItsOwnTime(Action action, long aheadMicros) {
+      long minute = TimeUnit.MINUTES.toMicros(1);
+      long own = action.wallMicros() + aheadMicros;
+      return aheadMicros > 0 && sinceMicros <= own + minute && own - minute < untilMicros;
     }
 
     private boolean isPrior(Position position) {

@@ -84,6 +84,11 @@ public final class BacklogReport {
     for (var each : queues.entrySet()) {
       backlogs.add(dated(each.getKey(), each.getValue(), waits.seconds()));
       judge(backlogs.getLast());
+      if (!each.getValue().unrecordedTables().isEmpty()) {
+        troubles.add(
+            "%s: tables of another role are not recorded (%s): see `unpick attach check`"
+                .formatted(each.getKey(), each.getValue().unrecordedTables()));
+      }
     }
     boolean withWebhooks =
         withRepairs && !unavailable.contains(partitions.catalog.groupName(Catalog.COORDINATOR));

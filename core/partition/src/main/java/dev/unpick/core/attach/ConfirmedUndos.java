@@ -2,6 +2,7 @@ package dev.unpick.core.attach;
 
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
@@ -11,6 +12,9 @@ import dev.unpick.model.api.Question;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.HashMap;
 import java.util.List;
@@ -24,17 +28,52 @@ public final class ConfirmedUndos {
   private static final char TAG = Tables.Attached.CONFIRMED_UNDOS;
   private static final int PAGE = 256;
   private static final String LOST = "The database has lost this undo";
+  private static final String UNMARKED =
+      "Nothing shows whether the database still has this repair's undos. Compare its rows with"
+          + " `repair effects`";
 
   private record Confirmed(String place, long micros, Synced.Step step) {}
 
   private final Parts parts;
   private final Outbox outbox;
   private final StateTable<String, Confirmed> byPlace;
+  private final Register<Long> askedThrough;
 
   public ConfirmedUndos(Parts parts, Outbox outbox, ExpiringTables expiring) {
     this.parts = parts;
     this.outbox = outbox;
     byPlace = expiring.table(TAG, String.class, Confirmed.class, Confirmed::micros);
+    askedThrough =
+        parts
+            .staging()
+            .register(Spaces.ATTACHED, Tables.Attached.UNMARKED_ASKED_THROUGH, Codec.NUMBER, 0L);
+  }
+
+  /**
+   * Release 0.5.0 did not note where the journal had an undo, so after a loss a person is asked
+   * about each of its repairs. This comes before the {@link #check}.
+   */
+  public void askAboutUnmarked(long lastRepair) {
+    if (lastRepair <= askedThrough.get()) {
+      return;
+    }
+    var marked = new HashMap<Long, Long>();
+    byte[] end = {(byte) (TAG + 1)};
+    for (byte[] next = {(byte) TAG}; next != null; ) {
+      next =
+          byPlace.visitPage(
+              next, end, PAGE, it -> marked.merge(it.value().step.repair(), 1L, Long::sum));
+    }
+    for (long repair = askedThrough.get() + 1; repair <= lastRepair; repair++) {
+      Map<Status, Long> counts =
+          outbox.views().counts(repair).getOrDefault(Attached.EFFECT, Map.of());
+      if (counts.getOrDefault(Status.COMPENSATED, 0L) > marked.getOrDefault(repair, 0L)
+          && !outbox.views().listed(repair, null, 1).isEmpty()) {
+        var question = new Question.Key(repair, Question.Kind.STEPS_LOST, parts.service().name());
+        parts.questions().add(question, null, UNMARKED);
+      }
+    }
+    askedThrough.set(lastRepair);
   }
 
   public void add(Synced.Step step, Sync.Mark reached, long now) {

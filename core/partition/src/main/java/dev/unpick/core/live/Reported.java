@@ -306,8 +306,12 @@ public final class Reported {
   /**
    * No action is dated ahead of the clock, so an entry waits for its time, unless that is wrong.
    */
-  private static boolean isDue(Sync.Entry entry, long now) {
-    return entry.micros() <= now || entry.micros() - now > Timestamps.MAX_SKEW_MICROS;
+  private boolean isDue(Sync.Entry entry, long now) {
+    if (entry.micros() - now > Timestamps.MAX_SKEW_MICROS) {
+      parts.timestamps().noteCutBack(parts.clock().read());
+      return true;
+    }
+    return entry.micros() <= now;
   }
 
   /** The changes that are the first to meet some cell. */
@@ -447,7 +451,7 @@ public final class Reported {
               null,
               null,
               ruled);
-      var origin = Origin.Request.reported(entry.principal(), entry.via());
+      var origin = Origin.Request.reported(entry.principal(), entry.via(), entry.micros() - now);
       Runner.Task task = task(origin, Attached.TRANSACTION, input, cited);
       // A history that is lost may have made its calls already.
       boolean again = !ruled.sends().isEmpty() && entry.micros() <= parts.loss().foundAt();
@@ -486,6 +490,9 @@ public final class Reported {
 
   private Reply state(Sync sync, long now) {
     RevocationLog log = parts.revocations();
+    if (sync.lostAfter() != null && sync.lostAfter() < stored.get().number) {
+      confirmed.askAboutUnmarked(repairs.standing().lastDone());
+    }
     List<Synced.Step> taken =
         sync.lostAfter() == null
             ? take(sync.room(), now)

@@ -40,6 +40,7 @@ final class Queues {
         TimeUnit.MICROSECONDS.toSeconds(gate.shutMicros()),
         obstacle == null ? "" : obstacle.reason(),
         Lag.seconds(evidence.parts.staging().store(), evidence.now),
+        Lag.unrecorded(evidence.parts.staging().store()),
         evidence.outbox.everParked() + evidence.parts.listings().askedLive());
   }
 

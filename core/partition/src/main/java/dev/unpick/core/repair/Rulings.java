@@ -16,6 +16,7 @@ import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
+import dev.unpick.core.state.Timestamps;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
@@ -44,6 +45,7 @@ final class Rulings {
   private final Register<Long> verdictCount;
   private final RevocationLog log;
   private final History history;
+  private final Timestamps timestamps;
   private final LastLoss lastLoss;
   private final String service;
   private final int partition;
@@ -59,6 +61,7 @@ final class Rulings {
     partition = parts.id();
     log = parts.revocations();
     history = parts.history();
+    timestamps = parts.timestamps();
     lastLoss = parts.loss();
     deployments = parts.deployments();
     brief =
@@ -98,7 +101,8 @@ final class Rulings {
       return;
     }
     for (Ruling.Revoke revocation : count() == 0 ? next.changed() : List.<Ruling.Revoke>of()) {
-      Position after = Position.before(Math.max(horizon, revocation.earliestClock(partition)));
+      long from = Math.min(revocation.earliestClock(partition), timestamps.firstCutBack());
+      Position after = Position.before(Math.max(horizon, from));
       sweeps.add(
           new Sweep(
               Terms.principal(revocation.principal()), Terms.PRESENT, after, Long.MAX_VALUE, null));

@@ -3,6 +3,7 @@ package dev.unpick.core.replay;
 import dev.unpick.model.attach.Objection;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruled;
@@ -67,8 +68,11 @@ final class SideQuestions {
     return new Doubt(
         Doubt.Cause.MAYBE_SLIPPED,
         "",
-        "The revocation does not select it, but it may have come after the order. Its partition"
-            + " could not be reached then",
+        action.origin() instanceof Origin.Request request && request.aheadMicros() > 0
+            ? "Its database's clock was far ahead. The revocation selects it by that clock, and not"
+                  + " by Unpick's"
+            : "The revocation does not select it, but it may have come after the order. Its"
+                  + " partition could not be reached then",
         seen,
         ruled.keeps(seen));
   }

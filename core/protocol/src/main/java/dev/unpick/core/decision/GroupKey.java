@@ -1,5 +1,6 @@
 package dev.unpick.core.decision;
 
+import dev.unpick.model.attach.Objection;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.view.DecisionGroup;
 import java.util.List;
@@ -48,6 +49,10 @@ public record GroupKey(
             option -> !postings || !List.of("undo", "replace", "rerun").contains(option.choice()))
         // An edit works nothing out, so it would only write the same again.
         .filter(option -> !(handler.equals(Action.EDIT) && option.choice().equals("rerun")))
+        // To keep it could mean two things.
+        .filter(
+            option ->
+                !(subject.startsWith(Objection.PERHAPS_SET) && option.choice().equals("keep")))
         .toList();
   }
 

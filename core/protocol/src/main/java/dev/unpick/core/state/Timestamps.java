@@ -34,6 +34,9 @@ public final class Timestamps {
   /** The latest time from which the times have ever stepped back. */
   private final Register<Long> setBackFrom;
 
+  /** No action before this clock value was dated earlier than its database had it. */
+  private final Register<Long> firstCutBack;
+
   public Timestamps(Staging staging) {
     this.staging = staging;
     pass =
@@ -41,6 +44,19 @@ public final class Timestamps {
             Spaces.META, Tables.Meta.TIMESTAMP_PASS, Codec.json(Pass.class), Pass.DONE);
     last = staging.register(Spaces.META, Tables.Meta.LAST_TIMESTAMP, Codec.NUMBER, 0L);
     setBackFrom = staging.register(Spaces.META, Tables.Meta.SET_BACK_FROM, Codec.NUMBER, 0L);
+    firstCutBack =
+        staging.register(
+            Spaces.ATTACHED, Tables.Attached.FIRST_CUT_BACK, Codec.NUMBER, Long.MAX_VALUE);
+  }
+
+  public void noteCutBack(long clock) {
+    if (clock < firstCutBack.get()) {
+      firstCutBack.set(clock);
+    }
+  }
+
+  public long firstCutBack() {
+    return firstCutBack.get();
   }
 
   /** Just after the time of the last action, unless a wrong clock gave it that. */
