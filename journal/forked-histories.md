@@ -61,7 +61,7 @@ something that the other lacks: it has applied such an entry, has a reign of its
 | Stop only for entries that are known to have committed | Taken. A lone node with an unproven end still stops alone. To choose it drops what the others took since, after that is written out |
 | Stop inside Raft, at the first message | Not built. Only a survey has both sides' reigns and members. So the serving side goes on for a second or two |
 
-A choice first tells the losers that they have lost, or they would halt the winners again as those resume. An order to halt names the lineage that was surveyed, so a late one does nothing.
+A choice first tells the losers that they have lost, or they would halt the winners again as those resume. An order to halt names the lineage that was surveyed, so a late one does nothing. Nor does one from a removed node, which no survey would show to the operator.
 
 **Written out first.** Before any winner resumes, each loser finds its last shared action by a binary search over the winner's best log, and syncs a file of all that follow. `--dry-run` does only that, so the operator can see both prices.
 Orders and repairs' steps need a store that has applied its whole log, so `replica dropped` still lists those afterwards, from the kept folder.

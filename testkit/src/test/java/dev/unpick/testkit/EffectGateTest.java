@@ -132,8 +132,8 @@ final class EffectGateTest {
     payLater("ann");
     Network.Hold old = holdDirectives();
     letPass(3);
-    Network.Hold later = holdDirectives();
     old.release();
+    Network.Hold later = holdDirectives();
     cluster.timeline().jump(Duration.ofSeconds(70));
     planRevokingTheBot();
     letPass(3);

@@ -116,6 +116,32 @@ class LostCopiesTest {
   }
 
   @Test
+  void nodesThatHaveBeenRemovedHaltNobody() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      cluster.awaitCaughtUp("c");
+      cluster.kill("c");
+      cluster.add(0);
+      List.of("a", "b").forEach(cluster::kill);
+      cluster.start("c");
+      await("c runs", () -> cluster.status("c").running());
+      cluster.node("out").resumeWithout(0, Set.of("a", "b"), false).join();
+      long saved = cluster.add(0);
+      var left = new HashMap<>(cluster.addresses);
+      left.keySet().removeAll(List.of("a", "b"));
+      cluster.node("c").reconfigure(left, cluster.place(List.of(List.of("c"))));
+
+      cluster.start("a");
+      cluster.start("b");
+      await("a has stopped", () -> cluster.status("a").state() == State.FORKED);
+      Waiting.until(() -> cluster.status("c").state() != State.LEADER, Duration.ofSeconds(4));
+
+      assertThat(cluster.status("c").state()).isEqualTo(State.LEADER);
+      assertThat(cluster.add(0)).isGreaterThan(saved);
+    }
+  }
+
+  @Test
   void theOnlyCopyStaysAlthoughItIsDamaged_andNoResumePassesItOver() throws IOException {
     try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
       cluster.add(0);
