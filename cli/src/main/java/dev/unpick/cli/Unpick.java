@@ -35,12 +35,14 @@ import dev.unpick.cli.repair.UnblockCommand;
 import dev.unpick.cli.repair.VerifyCommand;
 import dev.unpick.cli.transfer.AmendCommand;
 import dev.unpick.cli.transfer.ExportCommand;
+import dev.unpick.cli.transfer.HoldsCommand;
 import dev.unpick.cli.transfer.ImportCommand;
 import dev.unpick.node.config.ProcessLocale;
 import dev.unpick.terminal.CommandProvider;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -117,6 +119,7 @@ public final class Unpick {
 
   static CommandLine commandLine() {
     var root = new CommandLine(new Unpick());
+    Objects.requireNonNull(root.getSubcommands().get("decision")).addSubcommand(new HoldsCommand());
     ServiceLoader.load(CommandProvider.class)
         .forEach(jar -> jar.commands().forEach(root::addSubcommand));
     root.getCommandSpec().usageMessage().footer(SCRIPT_OPTIONS);

@@ -3,6 +3,7 @@
 import { get, post, session } from "./api.js";
 import { confirmWithReason, empty, field, h, pager, problem, put, table } from "./dom.js";
 import { inputEditor, json } from "./editor.js";
+import { holdingsEditor } from "./holdings.js";
 import { capital, count, link, plural, sum, time, words } from "./format.js";
 import { holdScroll, recall, remember } from "./place.js";
 import { openQuestions, questionCard } from "./questions.js";
@@ -21,11 +22,12 @@ import {
 
 const PAGE = 10;
 const label = (choice, which) =>
-  ({ happened: `Mark ${which} as done`, lost: `Mark ${which} as not done` })[choice] ??
+  ({ happened: `Mark ${which} as done`, lost: `Mark ${which} as not done`, holds: `Say what stands of ${which}` })[choice] ??
   `${capital(choice)} ${which}`;
 
 /** The box for what a choice about outside effects can be told, if there is any. */
-function effectEditor({ choice }, size, example) {
+function effectEditor({ choice }, size, example, target) {
+  if (choice === "holds") return holdingsEditor(Boolean(target.group));
   const editor = (name, label, hint, read) => {
     const box = h("input", { name });
     return { element: field(label, box, hint), patch: () => (box.value ? read(box) : undefined) };
@@ -41,7 +43,7 @@ function effectEditor({ choice }, size, example) {
 /** Confirms a choice for `size` decisions. `target` names them, and `example` is one of them. */
 function decide({ plan, sending, decided }, option, size, target, example) {
   const replaces = option.choice === "replace";
-  const editor = replaces ? inputEditor(example, { several: size > 1 }) : effectEditor(option, size, example);
+  const editor = replaces ? inputEditor(example, { several: size > 1 }) : effectEditor(option, size, example, target);
   const cascade =
     option.choice === "undo" &&
     target.group &&

@@ -254,6 +254,11 @@ class ConsoleTest {
       assertThat(order(browser, "Send all 2…", "receiver", "b"))
           .contains("\"group\"", "\"input\":{\"receiver\":\"b\"}");
 
+      browser.run(WITH_A_GROUP.formatted("maybe-sent", "holds", 2, effect));
+      String line = "{\"reference\":\"r\",\"payload\":null}";
+      assertThat(order(browser, "Say what stands of all 2…", "held", line))
+          .contains("\"group\"", "\"input\":{\"held\":[" + line + "]}");
+
       browser.run(WITH_A_GROUP.formatted("maybe-sent", "happened", 1, effect));
       assertThat(order(browser, "Mark it as done…", "answer", "{\"tracking\":\"T1\"}"))
           .contains("\"ids\":[\"1-1\"]", "\"input\":{\"tracking\":\"T1\"}");

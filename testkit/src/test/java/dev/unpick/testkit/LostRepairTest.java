@@ -147,7 +147,7 @@ final class LostRepairTest {
     unpick.reinstate("bot");
 
     assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
-    assertThat(causes()).singleElement().asString().startsWith("outcome-unknown");
+    assertThat(causes()).singleElement().asString().startsWith("holding-unknown");
   }
 
   @Test

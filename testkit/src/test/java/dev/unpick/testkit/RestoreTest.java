@@ -46,6 +46,8 @@ final class RestoreTest extends RestoredBank {
     closeTheLoss();
 
     unpick.revoke("clerk");
+    assertThat(open()).map(Decision::group).containsExactly("maybe-sent:bank:wire");
+    answer("send", null);
     assertThat(open()).map(Decision::group).containsExactly("key-unknown:bank:wire");
     answer("send", Json.MAPPER.createObjectNode().put("key", first));
 
@@ -78,7 +80,7 @@ final class RestoreTest extends RestoredBank {
   }
 
   @Test
-  void onceTheLossIsClosedAndItsKeysHaveExpiredNobodyIsAsked() {
+  void onceItsKeysHaveExpiredOnlyEarlierEffectsAreAskedAbout_alsoIfTheLossIsClosed() {
     request("pay", "day-1");
     backUp();
     restore();
@@ -89,6 +91,8 @@ final class RestoreTest extends RestoredBank {
     assertThat(unpick.receivers().standing(WIRE)).hasSize(2);
 
     unpick.revoke("clerk");
+    assertThat(unpick.receivers().standing(WIRE)).hasSize(1);
+    answer("send", null);
     assertThat(unpick.receivers().standing(WIRE)).isEmpty();
   }
 

@@ -128,6 +128,11 @@ public final class DecisionCommand {
     private List<String> examples(DecisionGroup first) {
       String which =
           "--group " + Words.quoted(first.id()) + (plan == null ? "" : " --plan " + plan);
+      if (first.options().stream().anyMatch(it -> it.choice().equals("holds"))) {
+        return List.of(
+            "unpick decision list " + which,
+            "unpick decision holds " + which + " --file FILE --others unchanged --reason TEXT");
+      }
       String choice = first.outside() ? "resolve --outcome CHOICE" : "CHOICE";
       return List.of(
           "unpick decision list " + which,

@@ -89,7 +89,8 @@ final class OpenQuestions {
   /** Whether it states what its receiver holds as a fact. */
   static boolean isSure(EffectView question) {
     return switch (question.cause()) {
-      case OUTCOME_UNKNOWN, MAYBE_SENT, MAYBE_FAILED, FAILED_LATER, KIND_MISSING -> false;
+      case OUTCOME_UNKNOWN, MAYBE_SENT, HOLDING_UNKNOWN, MAYBE_FAILED, FAILED_LATER, KIND_MISSING ->
+          false;
       case null, default -> true;
     };
   }

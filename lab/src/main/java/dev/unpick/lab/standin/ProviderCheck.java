@@ -266,11 +266,12 @@ final class ProviderCheck {
         || OpenQuestions.doubtsCorrectionTo(question, account.kind, item.payload);
   }
 
-  /** The steps that a lost history may have taken are asked about one at a time. */
+  /** One question is about all the steps that a lost history may have taken. */
   private boolean leadsTo(EffectView question, Account account, Item item) {
     Course course = accounts.course(question.id().token());
     return course != null
         && (question.cause() == Cause.MAYBE_SENT
+            || question.cause() == Cause.HOLDING_UNKNOWN
             || question.note().endsWith("It may have left in what a resume or a restore has lost"))
         && course.from(0).stream()
             .map(State::effect)

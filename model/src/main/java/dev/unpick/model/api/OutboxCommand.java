@@ -25,7 +25,7 @@ public sealed interface OutboxCommand extends Command {
    * @param effects none only to note that the order has been here
    * @param answer for {@link Resolution#HAPPENED}, the receiver's JSON answer; for {@link
    *     Resolution#FAILED}, JSON that may name a {@code repair}; for {@link Resolution#SEND}, a
-   *     {@code receiver}; otherwise empty
+   *     {@code receiver}; for {@link Resolution#HOLDS}, {@link Holdings}; otherwise empty
    * @param seen by effect id, the {@link Query.Open#seen} of the question that is being answered.
    *     An effect without one takes the word only if it has never asked anything else.
    */
@@ -60,13 +60,12 @@ public sealed interface OutboxCommand extends Command {
   record Release(Control.Author author, long repair, List<EffectId> effects, boolean evenMessages)
       implements OutboxCommand {}
 
-  /** A loss is about to be closed. Repeating it does no harm. */
-  record DoubtKeys(List<LostTakeBack> lost) implements OutboxCommand {
-    public static final int MOST = 256;
-  }
-
-  /** A repair may have taken an effect back, in a history that is lost. */
-  record LostTakeBack(long repair, EffectId effect) {}
+  /**
+   * A person says what the receiver of a whole kind holds since a loss. Repeating it does no harm.
+   *
+   * @param holdings {@link Holdings} as JSON
+   */
+  record State(Control.Author author, String kind, String holdings) implements OutboxCommand {}
 
   /** What a person can say about a send, void or correction that Unpick could not finish. */
   enum Resolution {
@@ -79,6 +78,8 @@ public sealed interface OutboxCommand extends Command {
     /** A compensation that was confirmed has since failed. This opens a new, linked effect. */
     FAILED,
     /** It has not been carried out, though it might have been. Go on from there. */
-    LOST
+    LOST,
+    /** After a loss: the receiver has these {@link Holdings}. Go on from there. */
+    HOLDS
   }
 }

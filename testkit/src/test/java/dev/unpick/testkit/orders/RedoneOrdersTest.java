@@ -97,7 +97,7 @@ final class RedoneOrdersTest {
 
     depot.assertOwed(0);
     // An approval may have been lost too.
-    assertThat(depot.asked()).containsExactly("call-failed", "outcome-unknown");
+    assertThat(depot.asked()).containsExactly("call-failed", "holding-unknown");
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.Quota;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.Holdings;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
@@ -43,7 +44,7 @@ final class Deciding {
   private static final int MOST_INPUT_CHARS = 4 * 1024 * 1024;
   private static final List<String> ON_ACTIONS = List.of("keep", "undo", "replace", "rerun", "run");
   private static final List<String> ON_EFFECTS =
-      List.of("happened", "send", "leave", "lost", "failed");
+      List.of("happened", "send", "leave", "lost", "failed", "holds");
 
   private final Partitions partitions;
   private final DecisionInbox inbox;
@@ -82,6 +83,9 @@ final class Deciding {
     List<String> ids = order.ids();
     if (outside) {
       var resolving = new Resolving(partitions, inbox, order, author);
+      if (ids == null && order.choice().equals("holds")) {
+        return resolving.state(GroupKey.parse(Objects.requireNonNull(order.group())));
+      }
       return resolving.orRefuseForGood(
           ids == null
               ? inbox.holders(order.group(), order.seen())
@@ -135,9 +139,17 @@ final class Deciding {
     boolean oneAnswer =
         List.of("happened", "failed").contains(choice) && ids != null && ids.size() == 1;
     require(
-        order.input() == null || List.of("replace", "send").contains(choice) || oneAnswer,
-        "Only replace takes an input, and happened for one effect: its receiver's answer. That of"
-            + " failed names a repair, and that of send a receiver");
+        order.input() == null || List.of("replace", "send", "holds").contains(choice) || oneAnswer,
+        "Only replace and holds take an input, and happened for one effect: its receiver's answer."
+            + " That of failed names a repair, and that of send a receiver");
+    if (choice.equals("holds")) {
+      require(
+          order.input() != null,
+          "holds needs an input, {\"held\": [...]}. On the command line, use `decision holds`");
+      require(
+          Json.read(changes(), Holdings.class).held().isEmpty() || ids == null || ids.size() == 1,
+          "What is held is said of one effect, or of a group. Several ids can only hold nothing");
+    }
     require(
         !outside || order.plan() == null, "Outside effects are resolved after the plan is applied");
     require(

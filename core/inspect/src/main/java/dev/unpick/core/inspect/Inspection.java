@@ -242,9 +242,6 @@ public final class Inspection implements Inspector {
     var order =
         new Control.CloseQuestion(
             author.through(inbox.viewer.caller().via()), Question.Key.parse(id), seen);
-    if (order.question().kind() == Question.Kind.HISTORY_LOST) {
-      new ClosingLosses(partitions, this).prepare(order.question());
-    }
     return partitions.ask(Catalog.COORDINATOR, order, Reply.Repairs.class).repairs().getFirst();
   }
 

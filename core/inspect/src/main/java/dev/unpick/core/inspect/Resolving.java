@@ -1,12 +1,15 @@
 package dev.unpick.core.inspect;
 
+import dev.unpick.core.decision.GroupKey;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Enums;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.Holdings;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Problem;
@@ -72,7 +75,7 @@ record Resolving(
     String answer = order.input() == null ? "" : Json.write(order.input());
     var shares = new TreeMap<>(byPartition);
     List<String> ids = shares.values().stream().flatMap(List::stream).toList();
-    requireEndorsed(ids, asked, shares.keySet(), answer);
+    requireEndorsed(ids, ids.size(), asked, shares.keySet(), answer);
     Set<Integer> done = Set.of();
     if (order.group() != null && !author.idempotencyKey().isEmpty()) {
       // Every holder notes the order, so that a retry takes none that have joined the group since.
@@ -110,6 +113,28 @@ record Resolving(
       }
     }
     return carryOut(asks, ids.size(), !done.isEmpty());
+  }
+
+  /** Every partition of a group's service keeps what its kind's receiver is said to hold. */
+  Decided state(GroupKey group) {
+    String holdings = Json.write(order.input());
+    List<Integer> holders = inbox.holders(order.group());
+    // It speaks for any number of effects.
+    requireEndorsed(
+        List.of(group.service(), group.handler()),
+        Integer.MAX_VALUE,
+        Map.of(),
+        Set.copyOf(holders),
+        holdings);
+    var statement = new OutboxCommand.State(author, group.handler(), holdings);
+    partitions.askAll(Partitions.asks(holders, _ -> statement), Reply.Accepted.class);
+    Holdings said = Json.read(holdings, Holdings.class);
+    putOnRecord(
+        ", %d listed%s"
+            .formatted(
+                said.held().size(),
+                said.others() == null ? "" : ", others " + Enums.word(said.others())));
+    return new Decided(said.held().size(), null, 0, false);
   }
 
   /**
@@ -207,14 +232,14 @@ record Resolving(
 
   /** Throws if the cluster wants a second operator to give the same order. */
   private void requireEndorsed(
-      List<String> ids, Map<String, Long> seen, Set<Integer> holders, String answer) {
+      List<String> ids, int count, Map<String, Long> seen, Set<Integer> holders, String answer) {
     long subject = Hashes.of(0, Json.write(List.of(order.choice(), answer, new TreeSet<>(ids))));
     boolean mayBeMoney =
         holders.stream()
             .flatMap(holder -> partitions.catalog.ofPartition(holder).service().effects().stream())
             .anyMatch(kind -> kind.amount().isPresent());
     long questions = Hashes.of(0, Json.write(new TreeMap<>(seen)));
-    var endorse = new Command.Endorse(author, subject, questions, ids.size(), mayBeMoney);
+    var endorse = new Command.Endorse(author, subject, questions, count, mayBeMoney);
     try {
       partitions.askAll(
           List.of(new Leaders.Ask(Catalog.COORDINATOR, endorse)), Reply.Accepted.class);

@@ -40,5 +40,12 @@ public enum Cause {
   /** It is a message that may tell of a step which a person has decided against. */
   TELLS_OF_LEFT,
   /** A repair has changed it while an earlier step's money was in question. */
-  ASKED_BEFORE
+  ASKED_BEFORE,
+  /** As {@link #MAYBE_SENT}, but a repair has changed it again, so no one step is in question. */
+  HOLDING_UNKNOWN;
+
+  /** Whether {@link LostHoldings} asks it. */
+  boolean isOfLoss() {
+    return this == MAYBE_SENT || this == HOLDING_UNKNOWN || this == KEY_UNKNOWN;
+  }
 }

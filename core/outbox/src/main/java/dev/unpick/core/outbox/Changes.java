@@ -7,6 +7,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import dev.unpick.sdk.Compensation;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -98,11 +99,7 @@ record Changes(
 
   /** Changes nothing. */
   Tally.Outside forecast(
-      Action action,
-      Run.@Nullable Effect before,
-      Run.@Nullable Effect after,
-      long doubtedThrough,
-      long now) {
+      Action action, Run.@Nullable Effect before, Run.@Nullable Effect after, long now) {
     Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
     EffectId id = idOf(action, subject);
     Entry entry = book.find(id);
@@ -113,15 +110,19 @@ record Changes(
       }
     }
     Run.Effect held = heldNext(id, before);
+    Entry unheard = unheard(id, entry, held, after);
+    if (unheard != null) {
+      List<Holding> stated = reconciler.lostHoldings.stated(unheard);
+      if (stated == null || (entry != null && entry.isUnsure())) {
+        return new Tally.Outside(0, 0, 0, 1);
+      }
+      held = stated.isEmpty() ? null : stated.getFirst().as(unheard);
+    }
     if (Objects.equals(held, after)) {
       return new Tally.Outside(1, 0, 0, 0);
     }
-    if (action.position().clock() <= doubtedThrough
-        || (entry != null
-            && (entry.isLeftAlone()
-                || entry.isUnsure()
-                || entry.question == Cause.ASKED_BEFORE
-                || asksAnew(entry)))) {
+    if (entry != null
+        && (entry.isLeftAlone() || entry.question == Cause.ASKED_BEFORE || asksAnew(entry))) {
       return new Tally.Outside(0, 0, 0, 1);
     }
     if (held == null) {
@@ -134,6 +135,26 @@ record Changes(
     return compensation == null || compensation instanceof Compensation.None
         ? new Tally.Outside(0, 0, 0, 1)
         : new Tally.Outside(0, 0, 1, 0);
+  }
+
+  /** A stand-in for an entry as a change would leave it, if that would need a word after a loss. */
+  private @Nullable Entry unheard(
+      EffectId id, @Nullable Entry entry, Run.@Nullable Effect held, Run.@Nullable Effect after) {
+    Entry changed;
+    if (entry == null || entry.implied) {
+      changed = new Entry(id);
+      changed.unheard = book.unheardOf(id);
+    } else if (entry.unheard == null && !entry.isKeyGuessed) {
+      return null;
+    } else {
+      changed = EntryCodec.ENTRY.decode(EntryCodec.ENTRY.encode(entry));
+      changed.hadOtherGoal |= entry.unheard != null && !entry.isRight();
+      changed.operation = null;
+    }
+    changed.held = held;
+    changed.wanted = after;
+    boolean asks = changed.unheard != null && (changed.hadOtherGoal || !changed.isRight());
+    return asks || reconciler.lostHoldings.lacksKey(changed) ? changed : null;
   }
 
   private EffectId idOf(Action action, Run.Effect effect) {

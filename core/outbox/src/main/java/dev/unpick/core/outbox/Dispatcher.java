@@ -33,7 +33,6 @@ final class Dispatcher {
   private final Kinds kinds;
   private final Reconciler reconciler;
   private final Operations operations;
-  private final LostSteps lostSteps;
   private final LateNews lateNews;
   private final DerivedEntries derivedEntries;
   private final SteadyClock clock;
@@ -58,7 +57,6 @@ final class Dispatcher {
       LateNews lateNews,
       DerivedEntries derivedEntries,
       Operations operations,
-      LostSteps lostSteps,
       SteadyClock clock,
       Outbox.Host host) {
     this.clock = clock;
@@ -70,7 +68,6 @@ final class Dispatcher {
     this.lateNews = lateNews;
     this.derivedEntries = derivedEntries;
     this.operations = operations;
-    this.lostSteps = lostSteps;
     this.host = host;
     for (Stage stage :
         List.of(
@@ -191,12 +188,7 @@ final class Dispatcher {
   private boolean reconsider(EffectId id, long now) {
     Entry entry = take(id);
     if (entry.stage == Stage.BEHIND) {
-      if (entry.detours.isEmpty()) {
-        derivedEntries.catchUp(entry, now);
-      } else {
-        lostSteps.goOn(entry, now);
-        reconciler.reconcile(entry, now);
-      }
+      derivedEntries.catchUp(entry, now);
       return !growth.isFull();
     }
     if (entry.stage == Stage.GATHERING && reconciler.mayPostAgain(entry)) {
@@ -210,7 +202,9 @@ final class Dispatcher {
         && hasBecomeLate(entry, now)) {
       entry.question = Cause.LATE;
     }
-    if (entry.stage != Stage.PARKED || reconciler.causeOf(reconciler.carrierOf(entry)) == null) {
+    Cause cause =
+        entry.stage == Stage.PARKED ? reconciler.causeOf(reconciler.carrierOf(entry)) : null;
+    if (cause == null || reconciler.lostHoldings.isStated(entry)) {
       reconciler.reconcile(entry, now);
     }
     return !growth.isFull();
@@ -261,7 +255,7 @@ final class Dispatcher {
   /** Gives the entry an operation with a safe next attempt, or else a reason to wait. */
   private boolean prepare(Entry entry, long now) {
     Operation operation = entry.operation;
-    if (reconciler.causeOf(entry) != null) {
+    if (reconciler.causeOf(entry) != null || LostHoldings.supersedesStep(entry)) {
       return false;
     }
     if (operation == null && reconciler.isCorrected(entry)) {
@@ -282,16 +276,11 @@ final class Dispatcher {
     if (entry.held == null && !entry.isUnderWay()) {
       kinds.stamp(entry, declared);
     }
-    boolean isNew = operation == null;
     if (operation == null) {
       operation = operations.open(declared, entry, now);
     }
     if (entry.isUnsure() && !operation.mayHaveArrived() && operation.cause == null) {
       Retries.doubtSince(declared.kind(), operation, entry.unsureSinceMicros, LostSteps.UNSURE);
-      if (isNew && operation.step == Operation.Step.CORRECT) {
-        // It may have been merged otherwise then, and so have had another key.
-        operation.park(Cause.OUTCOME_UNKNOWN, LostSteps.UNSURE);
-      }
     }
     Retries.choose(declared.kind(), operation, false, clock, now);
     return operation.cause == null;
@@ -303,11 +292,16 @@ final class Dispatcher {
     long since =
         Math.min(operation.firstSeenMicros, entry.isUnsure() ? entry.unsureSinceMicros : now);
     long inDoubtSince = operation.mayHaveArrived() ? Math.max(1, clock.toWall(since)) : 0;
+    if (!entry.listings.isEmpty() && book.unheardOf(entry.id) != null) {
+      // A handler may have lost that it ran the same, under the key of a lost history.
+      inDoubtSince = LostSteps.ANY_TIME;
+    }
     long deadline = Retries.begin(kind, operation, now);
     Attempt.Verb verb =
         operation.step == Operation.Step.VOID ? Attempt.Verb.VOID : Attempt.Verb.SEND;
-    if (!operation.lookingUp) {
-      PresumedKeys.use(entry, operation.number);
+    if (!operation.lookingUp && operation.step != Operation.Step.CORRECT) {
+      entry.isKeyGuessed = false;
+      entry.leftInLoss = false;
     }
     host.dispatch(
         new Attempt(
@@ -316,7 +310,7 @@ final class Dispatcher {
             operation.lookingUp ? Attempt.Verb.LOOK_UP : verb,
             lanes.target(kind, operation.payload(), inDoubtSince, entry.payer()),
             kind.name(),
-            PresumedKeys.plain(entry.key(settings.cluster(), operation.number)),
+            entry.key(settings.cluster(), operation.number),
             operation.subject.reference(),
             operation.payload(),
             operations.amends(entry),

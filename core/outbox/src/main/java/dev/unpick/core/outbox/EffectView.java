@@ -1,6 +1,7 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.model.Hashes;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.history.Status;
@@ -46,5 +47,10 @@ public record EffectView(
       String principal,
       String reason,
       String idempotencyKey,
-      long atMicros) {}
+      long atMicros) {
+    static Decision of(Resolution word, Control.Author author, long atMicros) {
+      return new Decision(
+          word, author.principal(), author.reason(), author.idempotencyKey(), atMicros);
+    }
+  }
 }

@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -167,14 +166,25 @@ final class Entry {
   /** How many times its partition had been resumed when it was last saved. */
   int resumes;
 
-  /** Unless 0, the steps that it has yet to take may be in a history that was lost from then on. */
+  /** Unless 0, its next step may have left in a history that was lost from then on. */
   long unsureSinceMicros;
 
+  /** Null if what it holds is known. */
+  @Nullable Unheard unheard;
+
   /**
-   * What a lost history may have been heading for, in order, though it is no longer wanted. People
-   * are asked about each step towards it.
+   * While it was unheard, a repair has turned it from a goal that a lost history may have reached.
    */
-  List<Optional<Run.Effect>> detours = List.of();
+  boolean hadOtherGoal;
+
+  /** What it holds, or is asked to have sent, has left under a key that is lost. */
+  boolean isKeyGuessed;
+
+  /** What it holds has left in a lost history, where its result may have run. */
+  boolean leftInLoss;
+
+  /** It was stored in a format that did not say whether it is unheard. */
+  boolean predatesUnheard;
 
   /** The repair that has changed or caused the live action which requested it, or 0. */
   long causedBy;
@@ -277,10 +287,22 @@ final class Entry {
     inherited.put(number, id.key(cluster + " " + digest, number));
   }
 
+  /** What it holds has left under this key. */
+  void rekey(String key) {
+    inherited = new TreeMap<>(inherited);
+    inherited.put(heldOperation, key);
+    isKeyGuessed = false;
+  }
+
   /** Whether what it holds was sent for another effect. */
   boolean holdsAnothers() {
-    String foreign = inherited.get(heldOperation);
-    return held != null && foreign != null && !EffectId.tokenOf(foreign).equals(id.token());
+    return held != null && isAnothers(heldOperation);
+  }
+
+  /** Whether the key with this number was made for another effect. */
+  boolean isAnothers(int number) {
+    String foreign = inherited.get(number);
+    return foreign != null && !EffectId.tokenOf(foreign).equals(id.token());
   }
 
   /** Returns the number under which it knows another effect's key from now on. */
@@ -335,28 +357,14 @@ final class Entry {
     return unsureSinceMicros != 0;
   }
 
-  /**
-   * After a loss it can be nobody's twin, and by itself would repeat or void what a twin has. So a
-   * person is asked. Returns whether that is new.
-   */
-  boolean askIfMoving() {
-    boolean asks = stage == Stage.AWAITING_TWINS && question == null && !isRight();
-    question = asks ? Cause.MAYBE_SENT : question;
-    return asks;
-  }
-
-  void endDetour() {
-    detours = List.copyOf(detours.subList(1, detours.size()));
-  }
-
   boolean isRight() {
     return Objects.equals(held, wanted);
   }
 
   /** The effect whose kind decides what happens next. Only for an entry that has work to do. */
   Run.Effect subject() {
-    return Objects.requireNonNull(
-        operation != null ? operation.subject : held != null ? held : wanted);
+    Run.Effect next = operation != null ? operation.subject : held != null ? held : wanted;
+    return next != null ? next : listings.getLast().subject();
   }
 
   /** Effects with the same addressee can share one correction. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,12 @@ final class EntryCodec {
           (out, entry) -> new EntryCodec(entry.id).write(out, entry),
           in -> new EntryCodec(ID.reader().apply(in)).read(in));
 
-  private static final int FORMAT = 7;
+  private static final int FORMAT = 8;
+
+  /** It marks guessed keys, lists the goals of lost repairs, and lacks whether it is unheard. */
+  private static final int SEVENTH_FORMAT = 7;
+
+  private static final String GUESSED = "?";
 
   /** It lacks its payer, its claim and the plans that hold it. */
   private static final int SIXTH_FORMAT = 6;
@@ -61,6 +67,7 @@ final class EntryCodec {
 
   private static final List<Stage> STAGES = List.of(Stage.values());
   private static final List<Cause> CAUSES = List.of(Cause.values());
+  private static final List<Unheard> UNHEARD = List.of(Unheard.values());
   private static final List<Operation.Step> STEPS = List.of(Operation.Step.values());
   private static final List<Resolution> RESOLUTIONS = List.of(Resolution.values());
   static final List<Status> STATUSES = List.of(Status.values());
@@ -115,7 +122,8 @@ final class EntryCodec {
     }
     out.map(entry.moves, Encoder::text, MOVE.writer());
     out.count(entry.resumes).number(entry.unsureSinceMicros);
-    out.list(entry.detours, (o, goal) -> effect(o, goal.orElse(null)));
+    out.optional(entry.unheard, Encoder::constant).flag(entry.hadOtherGoal);
+    out.flag(entry.isKeyGuessed).flag(entry.leftInLoss);
     out.list(entry.givers, MOVE.writer()).optional(entry.taker, ID.writer());
     out.number(entry.causedBy).optional(entry.claim, Permits.Claim.CODEC.writer());
     out.list(entry.plans, Encoder::number);
@@ -182,17 +190,28 @@ final class EntryCodec {
           in.list(
               i ->
                   new ConfirmedCorrection(
-                      i.text(), i.text(), Objects.requireNonNull(effect(i)), effect(i), i.flag()));
+                      unmarked(i.text()),
+                      i.text(),
+                      Objects.requireNonNull(effect(i)),
+                      effect(i),
+                      i.flag()));
       if (entry.operation != null) {
         entry.operation.keyLifetimeMicros = in.number();
         entry.operation.failuresSincePending = in.count();
       }
     }
     if (format > FOURTH_FORMAT) {
-      entry.moves = in.map(Decoder::text, MOVE.reader());
+      entry.moves = in.map(i -> unmarked(i.text()), MOVE.reader());
       entry.resumes = in.count();
       entry.unsureSinceMicros = in.number();
-      entry.detours = in.list(i -> Optional.ofNullable(effect(i)));
+    }
+    if (format > SEVENTH_FORMAT) {
+      entry.unheard = in.optional(i -> i.constant(UNHEARD));
+      entry.hadOtherGoal = in.flag();
+      entry.isKeyGuessed = in.flag();
+      entry.leftInLoss = in.flag();
+    } else {
+      readEarlierDoubts(in, entry, format);
     }
     if (format > FIFTH_FORMAT) {
       entry.givers = in.list(MOVE.reader());
@@ -207,6 +226,29 @@ final class EntryCodec {
       entry.plans = List.of(Outbox.ANY_PLAN);
     }
     return entry;
+  }
+
+  private void readEarlierDoubts(Decoder in, Entry entry, int format) {
+    entry.predatesUnheard = true;
+    entry.hadOtherGoal =
+        format > FOURTH_FORMAT && !in.list(i -> Optional.ofNullable(effect(i))).isEmpty();
+    if (entry.question == Cause.MAYBE_SENT) {
+      entry.question = null;
+      entry.unheard = Unheard.HANDED_OVER;
+    } else if (entry.hadOtherGoal || entry.isUnsure()) {
+      entry.unheard = Unheard.ANY_KEY;
+    }
+    int standing =
+        entry.held == null && entry.operation != null
+            ? entry.operation.number
+            : entry.heldOperation;
+    entry.isKeyGuessed = entry.inherited.getOrDefault(standing, "").startsWith(GUESSED);
+    entry.inherited = new TreeMap<>(entry.inherited);
+    entry.inherited.replaceAll((_, key) -> unmarked(key));
+  }
+
+  private static String unmarked(String key) {
+    return key.startsWith(GUESSED) ? key.substring(GUESSED.length()) : key;
   }
 
   private void write(Encoder out, Operation operation) {

@@ -72,6 +72,7 @@ record Filing(
             && entry.listings.isEmpty()
             && entry.inherited.isEmpty()
             && entry.decisions.isEmpty()
+            && entry.unheard != Unheard.ANY_KEY
             && !Results.isYetToRun(entry);
     book.save(entry);
   }

@@ -95,7 +95,7 @@ final class Handovers {
 
   /** Whether a lost history may have taken its next steps. A twin would take it at its word. */
   private static boolean mayHaveGoneOn(Entry entry) {
-    return entry.question == Cause.MAYBE_SENT || entry.isUnsure() || !entry.detours.isEmpty();
+    return entry.unheard != null;
   }
 
   /** What is being taken back can be nobody's twin, but it must go before another is sent. */
@@ -315,6 +315,7 @@ final class Handovers {
     if (from.held != null) {
       to.held = to.named(from.held);
       to.heldOperation = to.inherit(from.sendKey(cluster, from.heldOperation));
+      to.isKeyGuessed = from.isKeyGuessed;
     }
     Operation open = from.operation;
     if (open != null) {
@@ -340,11 +341,7 @@ final class Handovers {
         .listingsFrom(round.repair)
         .forEach(it -> listings.open(spare, it.repair(), spare.subject()));
     spare.epoch = Math.max(round.epoch, origin.epoch);
-    if (round.doubts(origin) && spare.question == null) {
-      spare.question = Cause.MAYBE_SENT;
-    }
-    spare.unsureSinceMicros = origin.unsureSinceMicros;
-
+    spare.unheard = origin.unheard;
     reconciler.reconcile(spare, now);
   }
 
@@ -360,7 +357,14 @@ final class Handovers {
             entry.listings.getLast().repair());
     spare.left = true;
     spare.decisions = entry.decisions;
+    spare.unheard = entry.unheard;
     reconciler.reconcile(spare, now);
+  }
+
+  /** So does what a lost history has sent, beside what its entry holds. */
+  void setAsideFound(Entry holding, Entry origin, long now) {
+    String suffix = "#found-" + origin.spares.size();
+    reconciler.reconcile(spare(holding, origin, suffix, origin.listings.getLast().repair()), now);
   }
 
   private Entry spare(Entry holding, Entry origin, String suffix, long repair) {

@@ -402,6 +402,12 @@ final class Kinds {
         .orElse(oldest);
   }
 
+  /** Whether some release's kind of that name has such payloads. */
+  boolean reads(String kind, String payload) {
+    Stream<Declared> all = declarations(releases.get().activations().reversed(), kind);
+    return firstReader(all, payload).isPresent();
+  }
+
   private Optional<Declared> firstReader(Stream<Declared> candidates, String payload) {
     return firstThat(candidates, payload, type -> Json.readBack(payload, type) != null);
   }

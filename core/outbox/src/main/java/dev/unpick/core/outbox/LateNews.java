@@ -131,7 +131,7 @@ record LateNews(
     }
     giver.taker = null;
     giver.held = Objects.requireNonNullElse(giver.given, giver.listings.getLast().subject());
-    giver.question = Cause.MAYBE_SENT;
+    giver.unheard = Unheard.HANDED_OVER;
     giver.moved = "";
     Entry origin = reconciler.family.originOf(giver);
     origin.moves = new TreeMap<>(origin.moves);

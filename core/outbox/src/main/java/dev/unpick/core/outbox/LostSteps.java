@@ -1,14 +1,12 @@
 package dev.unpick.core.outbox;
 
-import dev.unpick.model.history.Run;
-import dev.unpick.sdk.Compensation;
 import java.util.Objects;
-import java.util.Optional;
 
 /**
- * Asks people about steps that have not left from here, but may have in a history that a resume or
+ * Asks people about a step that has not left from here, but may have in a history that a resume or
  * a restore has lost. A step that is still wanted needs nobody if its receiver can tell: the {@link
- * Dispatcher} treats it like any attempt without an answer.
+ * Dispatcher} treats it like any attempt without an answer. What may have come after that step is
+ * for {@link LostHoldings}.
  */
 record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
   static final String UNSURE = "It may have left in what a resume or a restore has lost";
@@ -23,79 +21,47 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
   /** Asks whether an earlier run of a new effect's action has sent it. */
   void askIfSentBefore(Entry entry, long now) {
     entry.unsureSinceMicros = ANY_TIME;
-    doubt(entry, RAN_BEFORE, now);
-    operations.presumeKey(entry);
+    entry.unheard = Unheard.ANY_KEY;
+    entry.isKeyGuessed = true;
+    ask(entry, RAN_BEFORE, now);
     reconciler.reconcile(entry, now);
   }
 
-  /** Asks whether an effect's next step has been carried out. */
   private void ask(Entry entry, String why, long now) {
-    Entry carrier = reconciler.carrierOf(entry);
-    carrier.unsureSinceMicros = carrier.isUnsure() ? carrier.unsureSinceMicros : ANY_TIME;
-    doubt(carrier, why, now);
-    reconciler.reconcile(carrier, now);
-  }
-
-  private void doubt(Entry carrier, String why, long now) {
-    Operation operation = carrier.operation;
-    if (operation == null) {
-      Kinds.Declared declared = Objects.requireNonNull(kinds.of(carrier));
-      if (carrier.held == null) {
-        kinds.stamp(carrier, declared);
-      }
-      operation = operations.open(declared, carrier, now);
-    }
+    Operation operation = entry.operation == null ? open(entry, now) : entry.operation;
     operation.doubt = Operation.MANY_DOUBTS;
     operation.park(Cause.OUTCOME_UNKNOWN, why);
   }
 
+  private Operation open(Entry entry, long now) {
+    Kinds.Declared declared = Objects.requireNonNull(kinds.of(entry));
+    if (entry.held == null) {
+      kinds.stamp(entry, declared);
+    }
+    return operations.open(declared, entry, now);
+  }
+
   /** A repair is about to change an effect, and must not drop its steps as never taken. */
   void beforeChange(Entry entry, long now) {
-    if (isAskedIfSent(entry)) {
-      entry.question = null;
-    } else if (!entry.isUnsure()) {
+    if (entry.unheard == null || entry.isRight()) {
       return;
     }
-    if (entry.operation != null && !reconciler.carrierOf(entry).isUnderWay()) {
+    if (!entry.listings.isEmpty() || entry.stage == Stage.IN_FLIGHT || kinds.of(entry) == null) {
+      entry.hadOtherGoal = true;
+    } else if (entry.isUnsure()) {
       ask(entry, UNSURE, now);
     }
-    entry.unsureSinceMicros = 0;
-    entry.detours = Entry.plus(entry.detours, Optional.ofNullable(entry.wanted));
-    goOn(entry, now);
   }
 
   /**
-   * Opens the next step of an entry's detours as a question, under the key that it may have had.
-   * The caller reconciles the entry.
-   */
-  void goOn(Entry entry, long now) {
-    Run.Effect wanted = entry.wanted;
-    while (entry.operation == null && !entry.detours.isEmpty()) {
-      entry.wanted = entry.detours.getFirst().orElse(null);
-      if (mayHaveActed(entry)) {
-        doubt(entry, UNSURE, now);
-      } else {
-        entry.endDetour();
-      }
-    }
-    entry.wanted = wanted;
-  }
-
-  /**
-   * A person says that an effect's step was taken. If that was in a lost history, its key is only
-   * presumed, but for that of a surviving action's first send. A correction is named by nothing.
+   * A person says that the step which {@link Cause#MAYBE_SENT} shows was taken, but not under which
+   * key. One that leaves something standing is opened under the key that it most likely had.
    */
   void recall(Entry entry, long now) {
-    if (isAskedIfSent(entry) && (entry.held == null || !reconciler.isCorrected(entry))) {
-      entry.unsureSinceMicros = ANY_TIME;
-      doubt(entry, UNSURE, now);
-    }
-    Operation step = entry.operation;
-    if (step != null && step.step == Operation.Step.SEND) {
-      boolean isLost = entry.isUnsure() || !entry.detours.isEmpty();
-      if (isLost && entry.inherited.containsKey(step.number)) {
-        operations.presumeKey(entry);
-      }
+    if (entry.held == null || operations.adjusts(entry)) {
+      open(entry, now);
+      entry.isKeyGuessed = true;
+      entry.leftInLoss = true;
     }
   }
 
@@ -106,36 +72,6 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
   boolean staysInDoubt(Entry carrier) {
     return carrier.isUnsure()
         && reconciler.isPosting(carrier)
-        && reconciler.groupOf(carrier).stream()
-            .allMatch(
-                it ->
-                    it.detours.isEmpty() && it.operation != null && !it.hasOutgrown(it.operation));
-  }
-
-  /** If a step that was needed was not taken, none after it was. */
-  void calledLost(Entry entry) {
-    Run.Effect wanted = entry.wanted;
-    boolean isDetour = !entry.detours.isEmpty();
-    entry.wanted = isDetour ? entry.detours.getFirst().orElse(null) : wanted;
-    boolean wasNeeded = !entry.hasOutgrown(Objects.requireNonNull(entry.operation));
-    entry.wanted = wanted;
-    if (wasNeeded && isDetour) {
-      entry.endDetour();
-    } else if (wasNeeded) {
-      entry.unsureSinceMicros = 0;
-    }
-  }
-
-  private boolean isAskedIfSent(Entry entry) {
-    return entry.question == Cause.MAYBE_SENT
-        && entry.operation == null
-        && entry.stage == Stage.PARKED
-        && reconciler.causeOf(entry) == Cause.MAYBE_SENT;
-  }
-
-  private boolean mayHaveActed(Entry entry) {
-    Kinds.Declared declared = entry.isRight() ? null : kinds.of(entry);
-    return declared != null
-        && (entry.held == null || !(declared.compensation() instanceof Compensation.None));
+        && !carrier.hasOutgrown(Objects.requireNonNull(carrier.operation));
   }
 }

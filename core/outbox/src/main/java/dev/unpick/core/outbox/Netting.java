@@ -125,8 +125,9 @@ final class Netting {
       if (!parked && round.byPayload && listings.dropIfChangedBack(entry, round)) {
         book.save(entry);
       }
-      if (!parked && (round.doubts(entry) || abandoned)) {
-        doubt(entry);
+      if (!parked && abandoned && entry.stage != Stage.SETTLED) {
+        entry.unheard = Unheard.HANDED_OVER;
+        book.save(entry);
       }
       if (!abandoned && (!parked || Handovers.isLeftOver(entry, round))) {
         offer(round, entry, false);
@@ -158,16 +159,6 @@ final class Netting {
       }
     }
     return true;
-  }
-
-  private void doubt(Entry entry) {
-    if (entry.askIfMoving()) {
-      book.save(entry);
-    } else if (entry.stage != Stage.SETTLED && !entry.isUnsure()) {
-      // Its open step or question comes first. What follows that may have left at any time.
-      entry.unsureSinceMicros = LostSteps.ANY_TIME;
-      book.save(entry);
-    }
   }
 
   private void offer(Round round, Entry entry, boolean byPayload) {

@@ -38,6 +38,9 @@ final class Operations {
   private final Reconciler reconciler;
   private final Outbox.Host host;
 
+  /** A number that no other leader has, in any history. */
+  long tenure;
+
   Operations(
       Settings settings, OutboxStore book, Kinds kinds, Reconciler reconciler, Outbox.Host host) {
     this.kinds = kinds;
@@ -91,7 +94,9 @@ final class Operations {
       for (String key : amends(entry)) {
         digest = Hashes.of(digest, key);
       }
-      entry.bind(settings.cluster(), number, digest);
+      // A lost history may have made the same request. Only an unheard effect is to repeat that.
+      boolean isNew = book.losses() > 0 && entry.unheard == null;
+      entry.bind(settings.cluster(), number, isNew ? Hashes.of(digest, tenure) : digest);
     }
     return operation;
   }
@@ -153,17 +158,12 @@ final class Operations {
     }
   }
 
-  void presumeKey(Entry carrier) {
-    int number = Objects.requireNonNull(carrier.operation).number;
-    PresumedKeys.presume(carrier, number, carrier.key(settings.cluster(), number));
-  }
-
   /** The keys of the sends that a carrier's operation takes back. */
   List<String> amends(Entry carrier) {
     return Objects.requireNonNull(carrier.operation).step == Step.SEND
         ? List.of()
         : reconciler.groupOf(carrier).stream()
-            .map(one -> PresumedKeys.plain(one.sendKey(settings.cluster(), one.heldOperation)))
+            .map(one -> one.sendKey(settings.cluster(), one.heldOperation))
             .toList();
   }
 
@@ -187,8 +187,6 @@ final class Operations {
           && new Kinds.Declared(release, kind).equals(kinds.of(member))
           && reconciler.mayBeCorrected(member)
           && holderOf(member, member.holder) == 0
-          && carrier.detours.isEmpty()
-          && member.isUnsure() == carrier.isUnsure()
           && messages.add(reconciler.heldKey(member))) {
         Operation share = new Operation(Step.CORRECT, number, member.subject(), member.corrected());
         share.carrier = carrier.id;

@@ -15,6 +15,7 @@ import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.attach.Attached;
@@ -32,8 +33,6 @@ import dev.unpick.model.view.RestoreStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +50,16 @@ public final class Outbox {
   /** Stands for any plan that may have withdrawn an action, unknown to this partition so far. */
   public static final long UNHEARD = Long.MAX_VALUE - 2;
 
+  /**
+   * The actions that a lost history may have changed, by their clock values.
+   *
+   * @param through those that it had itself
+   * @param rerunThrough also those that may have run again in the place of lost ones
+   */
+  public record LostTime(long through, long rerunThrough) {
+    public static final LostTime NONE = new LostTime(0, 0);
+  }
+
   /** What the outbox needs from its partition. All of it joins the open batch. */
   public interface Host {
     /**
@@ -63,6 +72,10 @@ public final class Outbox {
 
     /** Which releases have been active. */
     Releases releases();
+
+    default LostTime lostTime() {
+      return LostTime.NONE;
+    }
 
     /** Hands an attempt to its connector once the open batch is committed. */
     void dispatch(Attempt attempt);
@@ -92,7 +105,9 @@ public final class Outbox {
   private final Kinds kinds;
   private final OutboxStore book;
   private final String cluster;
-  private long incarnation;
+  private final Operations operations;
+  private final Statements statements;
+  private final LossAnswers lossAnswers;
   private final Lanes lanes;
   private final UnsureEffects unsure;
   private final Register<Long> releasedEpoch;
@@ -115,7 +130,8 @@ public final class Outbox {
     this.service = catalog.ofPartition(partition);
     this.partition = partition;
     cluster = settings.cluster();
-    book = new OutboxStore(staging, partition);
+    book = new OutboxStore(staging, partition, host::lostTime);
+    statements = new Statements(staging, book);
     var listings = new Listings(staging, partition);
     int unrecorded = Math.toIntExact(unrecordedReleases(staging).get());
     kinds = new Kinds(catalog, partition, settings, host::releases, unrecorded);
@@ -146,6 +162,7 @@ public final class Outbox {
             new LeftEffects(staging, kinds, results),
             caused,
             new ReplacedEffects(rounds, mailboxes),
+            statements,
             rounds,
             releasedEpoch,
             awaitingResults);
@@ -168,7 +185,7 @@ public final class Outbox {
             handovers,
             news);
     clock = new SteadyClock(staging);
-    var operations = new Operations(settings, book, kinds, reconciler, host);
+    operations = new Operations(settings, book, kinds, reconciler, host);
     lostSteps = new LostSteps(kinds, reconciler, operations);
     changes =
         new Changes(partition, book, listings, kinds, reconciler, derivedEntries, lostSteps, clock);
@@ -182,7 +199,6 @@ public final class Outbox {
             news,
             derivedEntries,
             operations,
-            lostSteps,
             clock,
             host);
     var questions = new Questions(reconciler, kinds, operations);
@@ -190,6 +206,7 @@ public final class Outbox {
         new EffectViews(
             book, listings, caused, questions, new Sampler(book, lanes, clock), reconciler.family);
     earlierCorrections = new EarlierCorrections(staging, book, kinds);
+    lossAnswers = new LossAnswers(book, new HoldsInput(kinds), reconciler, handovers);
     resolver =
         new Resolver(
             staging,
@@ -199,6 +216,7 @@ public final class Outbox {
             questions,
             handovers,
             lostSteps,
+            lossAnswers,
             operations,
             kinds,
             earlierCorrections);
@@ -244,9 +262,9 @@ public final class Outbox {
       entry.wanted = effect;
       entry.causedBy = payer;
       entry.holder = isLate ? UNHEARD : 0;
-      if (book.hasLostHistory()) {
+      if (book.losses() > 0) {
         // A lost action may have had this position, and a receiver its key.
-        entry.bind(cluster, 0, incarnation);
+        entry.bind(cluster, 0, operations.tenure);
       }
       reconciler.reconcile(entry, clock.read(now));
     }
@@ -261,7 +279,7 @@ public final class Outbox {
 
   /** Takes a number that no other leader has, in any history. */
   public void leadAs(long tenure) {
-    incarnation = tenure;
+    operations.tenure = tenure;
   }
 
   /** Tell each new leader before it pumps. */
@@ -321,7 +339,7 @@ public final class Outbox {
   /** What publishing one changed, new or vanished effect would mean now. Changes nothing. */
   public Tally.Outside forecast(
       Action action, Run.@Nullable Effect before, Run.@Nullable Effect after, long now) {
-    return changes.forecast(action, before, after, rounds.inQuestionThrough.getAsLong(), now);
+    return changes.forecast(action, before, after, now);
   }
 
   /** Where a change to an effect would start from. Changes nothing. */
@@ -362,19 +380,19 @@ public final class Outbox {
       }
       case OutboxCommand.Release release -> resolver.release(release);
       case OutboxCommand.RefuseForGood refusal -> resolver.refuse(refusal);
-      case OutboxCommand.DoubtKeys _ -> throw new IllegalStateException("It needs history");
+      case OutboxCommand.State statement -> state(statement, now);
       case OutboxCommand.Check check -> resolver.check(check.order(), clock.read(now));
       case OutboxCommand.Resolve resolve -> resolver.resolve(resolve, now, clock.read(now));
     };
   }
 
-  /** Takes a way to find the action that ran live at a position. */
-  public Reply doubtKeys(
-      OutboxCommand.DoubtKeys command,
-      Function<Position, @Nullable Action> live,
-      long lossFoundAt) {
-    var keys = new LostKeys(cluster, book, lossFoundAt);
-    command.lost().forEach(it -> keys.doubt(it, live.apply(it.effect().action().position())));
+  private Reply state(OutboxCommand.State statement, long now) {
+    try {
+      lossAnswers.state(statement, now);
+    } catch (Refusal e) {
+      return e.refusal();
+    }
+    dispatcher.wake(Stage.PARKED);
     return new Reply.Accepted();
   }
 
@@ -396,19 +414,6 @@ public final class Outbox {
           }
         });
     rounds.done(epoch);
-  }
-
-  /** What an epoch changes may have left before, in a history that is lost. A person is asked. */
-  public void mayHaveLeft(long epoch) {
-    rounds.doubt(epoch);
-  }
-
-  /**
-   * So may whatever repairs change of the actions up to a clock value. It is not stored, so tell
-   * each new leader before it publishes.
-   */
-  public void mayHaveLeftThrough(LongSupplier clock) {
-    rounds.inQuestionThrough = clock;
   }
 
   /** A partition of the service may have lost its part of the netting of the epochs up to one. */
@@ -540,7 +545,11 @@ public final class Outbox {
 
   /** No repair will touch actions before this clock value again. */
   public void expire(long clock) {
+    long before = book.expiredBefore();
     book.expire(Math.min(clock, pin().clock()));
+    if (book.expiredBefore() > before) {
+      statements.expire();
+    }
   }
 
   private EffectId id(Position action, String name) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class OutboxStore {
   static final int NETTING = Spaces.OUTBOX + 3;
   static final int OFFERS = Spaces.OUTBOX + 4;
   static final int HOLDS = Spaces.OUTBOX + 5;
+  static final int STATED = Spaces.OUTBOX + 6;
 
   static final Comparator<EffectId> ORDER =
       Comparator.comparing((EffectId id) -> id.action().position()).thenComparing(EffectId::name);
@@ -72,7 +74,10 @@ final class OutboxStore {
   /** For each resume of the partition, the time from which it may have lost its history. */
   private final Register<List<Long>> resumes;
 
-  OutboxStore(Staging staging, int partition) {
+  private final Supplier<Outbox.LostTime> lostTime;
+
+  OutboxStore(Staging staging, int partition, Supplier<Outbox.LostTime> lostTime) {
+    this.lostTime = lostTime;
     this.staging = staging;
     this.partition = partition;
     entries = staging.table(ENTRIES, OutboxStore::key, EntryCodec.ENTRY);
@@ -146,13 +151,27 @@ final class OutboxStore {
     Entry entry = find(id);
     if (entry == null) {
       entry = recorded == null ? new Entry(id) : Entry.delivered(id);
+      entry.unheard = unheardOf(id);
     }
     if (entry.implied) {
+      entry.unheard = unheardOf(id);
       entry.held = recorded;
       entry.wanted = recorded;
       entry.implied = false;
     }
     return entry;
+  }
+
+  /** For an effect that no stored entry speaks of. */
+  @Nullable Unheard unheardOf(EffectId id) {
+    Position position = id.action().position();
+    if (position.clock() > lostTime().rerunThrough()) {
+      return null;
+    }
+    // A call that ran again, or that only replays make, may have had another position.
+    return position.isLive() && position.clock() <= lostTime().through()
+        ? Unheard.OWN_KEYS
+        : Unheard.ANY_KEY;
   }
 
   Entry get(EffectId id) {
@@ -162,6 +181,11 @@ final class OutboxStore {
   /** An entry learns of a resume when it is next read, so a backlog needs no pass. */
   private @Nullable Entry load(EffectId id) {
     Entry entry = entries.get(id);
+    if (entry != null && entry.predatesUnheard) {
+      entry.predatesUnheard = false;
+      entry.unheard =
+          entry.unheard == null && unheardOf(id) != null ? Unheard.ANY_KEY : entry.unheard;
+    }
     if (entry != null && entry.resumes < resumes.get().size()) {
       if (entry.stage != Stage.SETTLED) {
         long since = Collections.min(resumes.get().subList(entry.resumes, resumes.get().size()));
@@ -172,7 +196,9 @@ final class OutboxStore {
           entry.operation.firstSeenMicros = Math.min(entry.operation.firstSeenMicros, since);
         }
       }
-      entry.askIfMoving();
+      if (entry.unheard == null) {
+        entry.unheard = id.action().position().isLive() ? Unheard.OWN_KEYS : Unheard.ANY_KEY;
+      }
       entry.resumes = resumes.get().size();
     }
     return entry;
@@ -183,8 +209,17 @@ final class OutboxStore {
     resumes.set(Entry.plus(resumes.get(), lostSinceMicros));
   }
 
-  boolean hasLostHistory() {
-    return !resumes.get().isEmpty();
+  int losses() {
+    return resumes.get().size();
+  }
+
+  Outbox.LostTime lostTime() {
+    return lostTime.get();
+  }
+
+  /** Whether a key has the token of an effect of this partition. */
+  boolean isOwnKey(String key) {
+    return EffectId.tokenOf(key).startsWith(partition + "-");
   }
 
   /** Most effects go out at the first try. Such an entry says nothing that history does not. */

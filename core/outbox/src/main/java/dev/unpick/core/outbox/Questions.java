@@ -2,6 +2,7 @@ package dev.unpick.core.outbox;
 
 import static dev.unpick.model.api.OutboxCommand.Resolution.FAILED;
 import static dev.unpick.model.api.OutboxCommand.Resolution.HAPPENED;
+import static dev.unpick.model.api.OutboxCommand.Resolution.HOLDS;
 import static dev.unpick.model.api.OutboxCommand.Resolution.LEAVE;
 import static dev.unpick.model.api.OutboxCommand.Resolution.LOST;
 import static dev.unpick.model.api.OutboxCommand.Resolution.SEND;
@@ -74,7 +75,7 @@ final class Questions {
         payloadOf(sent),
         payloadOf(right),
         open ? note(entry, carrier, cause) : closingNote(entry, listing),
-        cause == null ? "" : steps(entry),
+        cause == null || cause == Cause.HOLDING_UNKNOWN ? "" : steps(entry),
         cause,
         open || entry.listings.getLast().equals(listing) ? resolutions(entry) : List.of(),
         entry.decisions,
@@ -87,7 +88,7 @@ final class Questions {
   private static boolean isAboutAWrongOne(Entry entry) {
     Operation step = entry.operation;
     return step == null
-        ? entry.held != null && (!entry.isRight() || !entry.detours.isEmpty())
+        ? entry.held != null && (!entry.isRight() || entry.hadOtherGoal)
         : entry.held != null || !Objects.equals(step.target, entry.wanted);
   }
 
@@ -229,10 +230,13 @@ final class Questions {
               "A correction to this recipient failed. An earlier release sent it, and did not note"
                   + " whether it covered this effect too";
           case NOT_LOST -> "A step that a person had called lost was carried out after all";
-          case MAYBE_SENT -> "A resume or a restore has lost whether it was put right";
+          case MAYBE_SENT ->
+              "A resume or a restore has lost whether it was put right" + onRecord(carrier);
+          case HOLDING_UNKNOWN ->
+              "A resume or a restore has lost what its receiver holds" + onRecord(carrier);
           case KEY_UNKNOWN ->
               "A resume or a restore has lost the key that it left under. That may have been "
-                  + PresumedKeys.plain(reconciler.heldKey(carrier));
+                  + reconciler.heldKey(carrier);
           case TAKEN_BACK_TWICE ->
               "An earlier release reversed this posting in full, and also let a person undo or"
                   + " amend it. send posts it once more, which makes up for an undo";
@@ -258,6 +262,12 @@ final class Questions {
     return said.isEmpty() ? state : state + ": " + said;
   }
 
+  private String onRecord(Entry entry) {
+    return entry.held == null
+        ? " (none is on record, and its keys contain %s)".formatted(entry.id.token())
+        : " (the key on record is %s)".formatted(reconciler.heldKey(entry));
+  }
+
   List<Resolution> resolutions(Entry entry) {
     Entry carrier = reconciler.carrierOf(entry);
     if (entry.stage == Stage.PARKED) {
@@ -266,6 +276,11 @@ final class Questions {
         return Objects.requireNonNull(carrier.operation).isRepeatable()
             ? List.of(HAPPENED, SEND, LEAVE, LOST)
             : List.of(HAPPENED, LEAVE, LOST);
+      }
+      if (cause.isOfLoss() && carrier.operation == null) {
+        return cause == Cause.HOLDING_UNKNOWN
+            ? List.of(HOLDS, LEAVE)
+            : List.of(HAPPENED, SEND, HOLDS, LEAVE);
       }
       return cause == Cause.NO_COMPENSATION || cause == Cause.KIND_MISSING
           ? List.of(HAPPENED, LEAVE)

@@ -38,6 +38,7 @@ final class Reconciler {
   final ReplacedEffects replacedEffects;
   final Family family;
   final Corrections corrections;
+  final LostHoldings lostHoldings;
 
   /** The repairs whose effects start nothing new. */
   List<Long> withheld = List.of();
@@ -55,6 +56,7 @@ final class Reconciler {
       LeftEffects leftEffects,
       CausedEffects causedEffects,
       ReplacedEffects replacedEffects,
+      Statements statements,
       Rounds rounds,
       Register<Long> releasedEpoch,
       Register<List<Long>> awaitingResults) {
@@ -74,6 +76,7 @@ final class Reconciler {
     filing = new Filing(book, listings, results, leftEffects, causedEffects, this);
     family = new Family(book, this);
     corrections = new Corrections(book, this, family);
+    lostHoldings = new LostHoldings(book, kinds, statements, this);
   }
 
   /** The entry whose operation acts for this one: itself, unless it shares a correction. */
@@ -114,6 +117,16 @@ final class Reconciler {
     replacedEffects.takenBack(entry);
   }
 
+  /** The same, by a step that is not on record: a person's own, or a lost history's. */
+  void compensatedUnseen(Entry entry, Run.@Nullable Effect after, long now) {
+    String key = entry.id.name() + " by hand " + entry.decisions.size();
+    ConfirmedCorrection told = isCorrected(entry) ? corrections.note(entry, key, after) : null;
+    compensated(entry, told == null ? null : after, key, _ -> true);
+    if (told != null) {
+      corrections.makeUp(entry, told, now);
+    }
+  }
+
   /** Whether a person has said that a carrier's operation is not to be tried again. */
   boolean isLeft(Entry carrier) {
     return groupOf(carrier).stream().anyMatch(Entry::isLeftAlone);
@@ -127,7 +140,12 @@ final class Reconciler {
       return;
     }
     List<Entry> group = groupOf(carrier);
-    if (carrier.operation != null && !carrier.operation.mayHaveArrived() && isOutgrown(group)) {
+    if (LostHoldings.supersedesStep(carrier)) {
+      group.forEach(it -> it.hadOtherGoal |= it.hasOutgrown(Objects.requireNonNull(it.operation)));
+      abandon(carrier, now);
+    } else if (carrier.operation != null
+        && !carrier.operation.mayHaveArrived()
+        && isOutgrown(group)) {
       abandon(carrier, now);
     } else {
       place(carrier, group, now);
@@ -199,6 +217,7 @@ final class Reconciler {
             }
           });
       member.operation = null;
+      member.unheard = member.unheard == Unheard.OWN_KEYS ? Unheard.ANY_KEY : member.unheard;
       book.save(member);
     }
     // Only now, since what follows for one member's family may reach another member.
@@ -255,6 +274,7 @@ final class Reconciler {
   }
 
   private void place(Entry carrier, List<Entry> group, long now) {
+    lostHoldings.consult(carrier, now);
     Stage stage = stageOf(carrier, now);
     int lane = 0;
     if (stage.isInLane()) {
@@ -273,9 +293,6 @@ final class Reconciler {
 
   private Stage stageOf(Entry entry, long now) {
     Operation operation = entry.operation;
-    if (operation == null && !entry.detours.isEmpty()) {
-      return Stage.BEHIND;
-    }
     // What is in doubt never waits: it has to be settled while its key is still known.
     boolean mayWait = operation == null || !operation.mayHaveArrived();
     // One that is right may have been wrong after an earlier repair, whose round is still open.
@@ -289,7 +306,10 @@ final class Reconciler {
         || (mayWait && mayBeRightOnlyForNow(entry))) {
       return Stage.WITHHELD;
     }
-    if (operation == null && !entry.left && entry.isRight() && results.awaitsCode(entry)) {
+    if (operation == null
+        && !entry.left
+        && entry.isRight()
+        && (results.awaitsCode(entry) || LostHoldings.isAsked(entry))) {
       return Stage.PARKED;
     }
     if (operation == null && entry.isRight()) {
@@ -388,7 +408,7 @@ final class Reconciler {
 
   /** Whether an effect that needs a correction may be part of one now. */
   boolean mayBeCorrected(Entry entry) {
-    return entry.detours.isEmpty()
+    return !LostHoldings.isAsked(entry)
         && !isGathering(entry)
         && !rounds.isOpen(entry.epoch)
         && !isWithheld(entry)
@@ -420,7 +440,12 @@ final class Reconciler {
     if (!isFinal && !kinds.receiversInDoubt(carrier).isEmpty()) {
       return Cause.RECEIVER_UNKNOWN;
     }
-    if (!isFinal && !declared.isInside() && lacksKey(carrier)) {
+    if (LostHoldings.isAsked(carrier) && (carrier.hadOtherGoal || !isFinal)) {
+      return carrier.hadOtherGoal ? Cause.HOLDING_UNKNOWN : Cause.MAYBE_SENT;
+    }
+    boolean asksOtherwise =
+        carrier.operation == null && carrier.question != null && carrier.question != Cause.LATE;
+    if (!isFinal && !asksOtherwise && lostHoldings.lacksKey(carrier)) {
       return Cause.KEY_UNKNOWN;
     }
     if (carrier.operation != null) {
@@ -432,13 +457,6 @@ final class Reconciler {
       return Cause.NO_COMPENSATION;
     }
     return carrier.held != null && carrier.question == Cause.LATE ? null : carrier.question;
-  }
-
-  private boolean lacksKey(Entry carrier) {
-    return carrier.held != null
-        && (carrier.operation != null || carrier.question == null || carrier.question == Cause.LATE)
-        && PresumedKeys.isPresumed(carrier.inherited.getOrDefault(carrier.heldOperation, ""))
-        && !isCorrected(carrier);
   }
 
   /** Whether what an entry holds is taken back by a correction. */

@@ -2,6 +2,7 @@ package dev.unpick.core.outbox;
 
 import static dev.unpick.model.api.OutboxCommand.Resolution.FAILED;
 import static dev.unpick.model.api.OutboxCommand.Resolution.HAPPENED;
+import static dev.unpick.model.api.OutboxCommand.Resolution.HOLDS;
 import static dev.unpick.model.api.OutboxCommand.Resolution.LEAVE;
 import static dev.unpick.model.api.OutboxCommand.Resolution.LOST;
 import static dev.unpick.model.api.OutboxCommand.Resolution.SEND;
@@ -42,6 +43,7 @@ final class Resolver {
   private final Questions questions;
   private final Handovers handovers;
   private final LostSteps lostSteps;
+  private final LossAnswers lossAnswers;
   private final Operations operations;
   private final Kinds kinds;
   private final EarlierCorrections earlierCorrections;
@@ -61,12 +63,14 @@ final class Resolver {
       Questions questions,
       Handovers handovers,
       LostSteps lostSteps,
+      LossAnswers lossAnswers,
       Operations operations,
       Kinds kinds,
       EarlierCorrections earlierCorrections) {
     this.earlierCorrections = earlierCorrections;
     this.handovers = handovers;
     this.lostSteps = lostSteps;
+    this.lossAnswers = lossAnswers;
     this.kinds = kinds;
     this.operations = operations;
     orders =
@@ -136,13 +140,7 @@ final class Resolver {
       return e.refusal();
     }
     Control.Author author = command.author();
-    var decision =
-        new EffectView.Decision(
-            command.resolution(),
-            author.principal(),
-            author.reason(),
-            author.idempotencyKey(),
-            wallMicros);
+    var decision = EffectView.Decision.of(command.resolution(), author, wallMicros);
     plan.carriers.values().forEach(carrier -> settle(carrier, decision, command.answer(), now));
     plan.failures.forEach(
         (id, failure) -> {
@@ -215,7 +213,9 @@ final class Resolver {
         requireOpen(entry, command);
         Entry carrier = reconciler.carrierOf(entry);
         var _ = chosenReceiver(carrier, command.resolution(), command.answer());
-        var _ = givenKey(carrier, command.resolution(), command.answer());
+        if (askedOfLoss(carrier) != null) {
+          lossAnswers.check(carrier, command.resolution(), command.answer());
+        }
         reservations.requireFree(carrier.id);
         plan.carriers.put(carrier.id, carrier);
       } else if (earlier == null && !isKnownToHaveFailed(id, plan)) {
@@ -230,18 +230,14 @@ final class Resolver {
     return failure != null && failure.question == Cause.FAILED_LATER;
   }
 
-  /** The key that a word says an effect left under, if any. */
-  private @Nullable String givenKey(Entry carrier, Resolution word, String answer) {
-    Cause cause = word == SEND && carrier.held != null ? reconciler.causeOf(carrier) : null;
-    // Lost repairs may have taken it back, and sent the same again.
-    return cause == Cause.KEY_UNKNOWN || (cause == Cause.MAYBE_SENT && !answer.isEmpty())
-        ? PresumedKeys.given(answer, reconciler.heldKey(carrier))
-        : null;
+  private @Nullable Cause askedOfLoss(Entry carrier) {
+    Cause cause = carrier.stage == Stage.PARKED ? reconciler.causeOf(carrier) : null;
+    return cause != null && cause.isOfLoss() ? cause : null;
   }
 
   /** Where a word says that an effect went, if that is what it was asked. */
   private Kinds.@Nullable Declared chosenReceiver(Entry carrier, Resolution word, String answer) {
-    if (word != SEND || givenKey(carrier, word, answer) != null) {
+    if (word != SEND || (carrier.held != null && askedOfLoss(carrier) != null)) {
       return null;
     }
     String name = Results.parse(answer).path("receiver").asText("");
@@ -355,10 +351,10 @@ final class Resolver {
             ? group.stream().filter(questions::holdsUpAnother).toList()
             : List.of();
     Kinds.Declared receiver = chosenReceiver(carrier, word, answer);
-    String key = givenKey(carrier, word, answer);
-    boolean onlyGivesKey = key != null && reconciler.causeOf(carrier) == Cause.KEY_UNKNOWN;
-    if (key != null) {
-      PresumedKeys.learn(carrier, key);
+    Cause ofLoss = askedOfLoss(carrier);
+    if (ofLoss != null && (word == SEND || word == HOLDS)) {
+      settleLoss(carrier, ofLoss, decision, answer, now);
+      return;
     }
     word = word == LOST && lostSteps.staysInDoubt(carrier) ? SEND : word;
     for (Entry member : group) {
@@ -366,14 +362,7 @@ final class Resolver {
         kinds.stamp(member, receiver);
       }
       member.decisions = Entry.plus(member.decisions, decision);
-      if (word == LOST) {
-        lostSteps.calledLost(member);
-      } else if (member.question == Cause.MAYBE_SENT) {
-        // Nobody is asked the same twice. But a posting's receiver may have lost that it ran.
-        member.unsureSinceMicros =
-            word == SEND && reconciler.isPosting(member) ? LostSteps.ANY_TIME : 0;
-      }
-
+      member.unsureSinceMicros = word == LOST ? 0 : member.unsureSinceMicros;
       member.left = word == LEAVE && !askedNext.contains(member);
       member.question = member.question == Cause.ASKED_BEFORE ? null : member.question;
 
@@ -381,7 +370,7 @@ final class Resolver {
           word != LEAVE && member.question == Cause.LEFT_BEFORE ? null : member.question;
       book.save(member);
     }
-    if (receiver != null || onlyGivesKey) {
+    if (receiver != null) {
       reconciler.reconcile(carrier, now);
       return;
     }
@@ -395,12 +384,27 @@ final class Resolver {
       group.forEach(book::save);
     }
     switch (word) {
-      case HAPPENED -> happened(carrier, answer, now);
+      case HAPPENED -> happened(carrier, ofLoss == Cause.MAYBE_SENT, answer, now);
       case SEND -> send(carrier, now);
       case LEAVE -> leave(carrier, now);
       case LOST -> lost(carrier, now);
-      case FAILED -> throw new IllegalArgumentException("A failure answers no question");
+      case FAILED, HOLDS -> throw new IllegalArgumentException(word + " is about no step");
     }
+  }
+
+  /** It says what the receiver holds, and leaves any other question about the effect open. */
+  private void settleLoss(
+      Entry entry, Cause asked, EffectView.Decision decision, String answer, long now) {
+    entry.decisions = Entry.plus(entry.decisions, decision);
+    if (decision.resolution() == HOLDS) {
+      lossAnswers.holds(entry, answer, now);
+      return;
+    }
+    lossAnswers.asShown(entry, asked, answer);
+    if (asked == Cause.MAYBE_SENT && entry.question == null) {
+      reconciler.permits.byWord(entry);
+    }
+    reconciler.reconcile(entry, now);
   }
 
   private void leave(Entry carrier, long now) {
@@ -433,16 +437,17 @@ final class Resolver {
     // A receiver that remembers keys may have stored an error under this one, and would repeat it.
     boolean isKeySpent =
         operation.attempts > 0 && operation.keyLifetimeMicros > 0 && !reconciler.isPosting(carrier);
-    if (isKeySpent
-        || reconciler.groupOf(carrier).stream().anyMatch(member -> !member.detours.isEmpty())) {
+    if (isKeySpent) {
       reconciler.abandon(carrier, now);
     } else {
       send(carrier, now);
     }
   }
 
-  private void happened(Entry entry, String answer, long now) {
-    lostSteps.recall(entry, now);
+  private void happened(Entry entry, boolean inLoss, String answer, long now) {
+    if (inLoss) {
+      lostSteps.recall(entry, now);
+    }
     if (entry.operation == null && operations.adjusts(entry)) {
       operations.open(Objects.requireNonNull(kinds.of(entry)), entry, now);
     }
@@ -459,18 +464,9 @@ final class Resolver {
       }
       entry.received(entry.subject(), entry.operations++, answer);
     } else {
-      String key = entry.id.name() + " by hand " + entry.decisions.size();
-      ConfirmedCorrection told =
-          reconciler.isCorrected(entry)
-              ? reconciler.corrections.note(entry, key, entry.corrected())
-              : null;
-      reconciler.compensated(entry, told == null ? null : told.after(), key, _ -> true);
-      if (told != null) {
-        reconciler.corrections.makeUp(entry, told, now);
-      }
-      // These are also about the send that may follow.
-      boolean staysOpen = entry.question == Cause.LATE || entry.question == Cause.MAYBE_SENT;
-      entry.question = staysOpen ? entry.question : null;
+      reconciler.compensatedUnseen(entry, entry.corrected(), now);
+      // That is also about the send that may follow.
+      entry.question = entry.question == Cause.LATE ? entry.question : null;
     }
     reconciler.reconcile(entry, now);
   }

@@ -156,7 +156,7 @@ final class Results {
           entry.key,
           handler.name(),
           input(kinds.asTakenAt(Position.END, handler), entry, held),
-          entry.isUnsure() || !entry.detours.isEmpty(),
+          entry.isUnsure() || entry.leftInLoss,
           entry.payer());
     }
     return true;

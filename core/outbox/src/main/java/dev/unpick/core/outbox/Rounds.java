@@ -1,6 +1,7 @@
 package dev.unpick.core.outbox;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.EffectId;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The epochs whose changed effects are still to be netted, oldest first, and how far each is. */
@@ -26,6 +26,7 @@ final class Rounds {
   }
 
   /** One epoch. */
+  @JsonIgnoreProperties({"doubted", "doubtedThrough"}) // Earlier formats have these.
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   static final class Round {
     long epoch;
@@ -50,12 +51,6 @@ final class Rounds {
     boolean hasMatches;
     boolean hasStoredOffers;
 
-    /** Its effects may have left in a history that is lost. */
-    boolean doubted;
-
-    /** So may those of the actions up to this clock value. */
-    long doubtedThrough;
-
     /** The repairs that were withheld while it was open. */
     Set<Long> withheld = new TreeSet<>();
 
@@ -63,10 +58,6 @@ final class Rounds {
 
     /** How many peers' messages have been passed over up to its beginning. */
     int peersBegun;
-
-    boolean doubts(Entry entry) {
-      return doubted || entry.position().clock() <= doubtedThrough;
-    }
 
     /**
      * What its repair wanted. Later ones may have been published in part, and each has a round of
@@ -94,9 +85,6 @@ final class Rounds {
 
   private List<Long> withheld = List.of();
 
-  /** What the next changes pass on to their rounds. */
-  LongSupplier inQuestionThrough = () -> 0;
-
   Rounds(Staging staging, int self) {
     this.self = self;
     state =
@@ -107,10 +95,8 @@ final class Rounds {
   /** Notes that a repair has changed an effect here. */
   void changed(long epoch, long repair) {
     Round round = open(epoch);
-    long doubtedThrough = inQuestionThrough.getAsLong();
-    if (round.repair != repair || round.doubtedThrough < doubtedThrough) {
+    if (round.repair != repair) {
       round.repair = repair;
-      round.doubtedThrough = Math.max(round.doubtedThrough, doubtedThrough);
       save();
     }
   }
@@ -129,13 +115,6 @@ final class Rounds {
   void shared(long epoch, List<Integer> peers) {
     if (epoch > state.get().lastDone) {
       open(epoch).peers = peers;
-      save();
-    }
-  }
-
-  void doubt(long epoch) {
-    if (epoch > state.get().lastDone && !open(epoch).doubted) {
-      open(epoch).doubted = true;
       save();
     }
   }

@@ -33,10 +33,7 @@ enum Stage {
   AWAITING_TWINS,
   /** An operator, who has stopped its repair or not yet approved so many effects. */
   WITHHELD,
-  /**
-   * Another of its {@link Family}, which stands for the same message, or the next question of a
-   * detour.
-   */
+  /** Another of its {@link Family}, which stands for the same message. */
   BEHIND,
   /** The {@link Review} that says whether it has to wait. */
   AWAITING_REVIEW,

@@ -16,10 +16,10 @@ record UnsureEffects(String cluster, OutboxStore book, Lanes lanes, Kinds kinds)
     var quota = Quota.page(limit);
     for (EffectId id : book.open(lanes.count(), after, limit)) {
       Entry entry = book.get(id);
-      Run.Effect effect = entry.isUnsure() || !entry.detours.isEmpty() ? subjectOf(entry) : null;
+      Run.Effect effect = entry.isUnsure() && hasWork(entry) ? entry.subject() : null;
       if (effect != null && !isPosting(effect)) {
         Operation step = entry.operation;
-        String key = step == null ? null : PresumedKeys.plain(entry.key(cluster, step.number));
+        String key = step == null ? null : entry.key(cluster, step.number);
         found.add(
             new RestoreStatus.OpenEffect(
                 id, effect.kind(), effect.reference(), effect.payload(), key));
@@ -32,12 +32,11 @@ record UnsureEffects(String cluster, OutboxStore book, Lanes lanes, Kinds kinds)
     return new Page<>(found, null);
   }
 
-  /** Of one that a repair has withdrawn before it was sent, only the listing is left. */
-  private static Run.@Nullable Effect subjectOf(Entry entry) {
-    if (entry.operation != null || entry.held != null || entry.wanted != null) {
-      return entry.subject();
-    }
-    return entry.listings.isEmpty() ? null : entry.listings.getLast().subject();
+  private static boolean hasWork(Entry entry) {
+    return entry.operation != null
+        || entry.held != null
+        || entry.wanted != null
+        || !entry.listings.isEmpty();
   }
 
   private boolean isPosting(Run.Effect effect) {

@@ -5,12 +5,12 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -227,7 +227,7 @@ class RandomBouncesTest {
     }
 
     private void reportBounces() {
-      var book = new OutboxStore(new Staging(rig.store, 0, 4), 1);
+      var book = rig.book();
       for (long repair = 1; repair <= rig.repair; repair++) {
         for (EffectView view : rig.outbox.views().listed(repair, null, 99)) {
           String key = Objects.requireNonNull(book.get(view.id()).listing(repair)).compensation();
@@ -244,7 +244,8 @@ class RandomBouncesTest {
       for (EffectView shown : rig.parked()) {
         EffectView asked = rig.outbox.views().awaiting(shown.id());
         if (asked != null) {
-          Resolution word = Resolution.SEND;
+          Resolution word =
+              asked.cause() == Cause.HOLDING_UNKNOWN ? Resolution.HOLDS : Resolution.SEND;
           if (trouble == Trouble.LEAVING && !isCalm && random.nextInt(4) == 0) {
             word = Resolution.LEAVE;
           } else if (asked.cause() == Cause.OUTCOME_UNKNOWN) {
@@ -254,7 +255,14 @@ class RandomBouncesTest {
                     : Resolution.LOST;
           }
           trail.add(word + " " + name(asked.id()) + " " + asked.cause());
-          assertThat(rig.resolve(word, asked)).isInstanceOf(Reply.Accepted.class);
+          // These resumes lose nothing, so the receiver holds what is on record.
+          Entry entry = rig.book().get(asked.id());
+          Map<String, Run.Effect> held =
+              entry.held == null
+                  ? Map.of()
+                  : Map.of(entry.sendKey("rig", entry.heldOperation), entry.held);
+          String input = word == Resolution.HOLDS ? Rig.holdings(held, null) : "";
+          assertThat(rig.resolve(word, asked, input)).isInstanceOf(Reply.Accepted.class);
         }
       }
       rig.restart();

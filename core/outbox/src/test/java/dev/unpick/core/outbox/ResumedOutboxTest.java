@@ -16,6 +16,7 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Run;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,28 +27,25 @@ class ResumedOutboxTest {
 
   private final Rig rig = new Rig();
 
-  private void resume() {
-    rig.restart();
-    rig.outbox.resumed(Long.MAX_VALUE);
-    rig.commit();
-    rig.restart();
-  }
-
   private void say(Resolution word) {
     rig.resolve(word, rig.parked().getFirst());
     rig.restart();
   }
 
   private void assertOnlyAsked() {
+    assertOnlyAsked(Cause.OUTCOME_UNKNOWN);
+  }
+
+  private void assertOnlyAsked(Cause cause) {
     assertThat(rig.soon()).isEmpty();
-    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.OUTCOME_UNKNOWN);
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(cause);
   }
 
   @Test
   void aMailThatWasDueIsAskedAbout_andOneThatIsNewIsSent() {
     rig.request(effect(MAIL, "ann", "old"));
     rig.answer(rig.next(), Outcome.notSent("Too many", 0));
-    resume();
+    rig.resume();
     assertOnlyAsked();
 
     rig.request(effect(MAIL, "ann", "new"));
@@ -61,7 +59,7 @@ class ResumedOutboxTest {
   void aReceiverThatCanTellIsAskedInstead() {
     EffectId charge = rig.request(effect(CHARGE, "ann", "9"));
     rig.request(effect(FAX, "ann", "9"));
-    resume();
+    rig.resume();
 
     assertThat(rig.soon())
         .extracting(it -> it.verb() + " " + it.kind())
@@ -73,8 +71,8 @@ class ResumedOutboxTest {
   void butNotOnceItMayHaveForgottenTheKey() {
     rig.request(effect(CHARGE, "ann", "9"));
     rig.now += Duration.ofMinutes(20).toNanos() / 1000;
-    resume();
-    resume();
+    rig.resume();
+    rig.resume();
 
     assertOnlyAsked();
   }
@@ -84,24 +82,27 @@ class ResumedOutboxTest {
     EffectId id = rig.delivered(effect(SMS, "ann", "9"));
     rig.repair(id, effect(SMS, "ann", "5"));
     rig.next();
-    resume();
+    rig.resume();
     rig.after(Duration.ofMinutes(5));
 
     say(Resolution.HAPPENED);
 
-    assertOnlyAsked();
+    assertOnlyAsked(Cause.MAYBE_SENT);
   }
 
   @Test
-  void butNotIfTheVoidWasLost() {
+  void alsoIfTheVoidWasLost_sinceALostRepairMayHaveSentAnother() {
     EffectId id = rig.delivered(effect(SMS, "ann", "9"));
     rig.repair(id, effect(SMS, "ann", "5"));
     rig.next();
-    resume();
+    rig.resume();
     rig.after(Duration.ofMinutes(5));
     assertOnlyAsked();
 
     say(Resolution.LOST);
+    assertOnlyAsked(Cause.MAYBE_SENT);
+
+    say(Resolution.SEND);
     rig.answer(rig.next(), DONE);
 
     assertThat(text(rig.next().payload())).isEqualTo("5");
@@ -110,33 +111,22 @@ class ResumedOutboxTest {
   @Test
   void aRepairDoesNotDropItAsUnsent() {
     EffectId id = rig.request(effect(CHARGE, "ann", "9"));
-    resume();
+    rig.resume();
     rig.repair(id, null);
     assertOnlyAsked();
 
     say(Resolution.HAPPENED);
+    assertOnlyAsked(Cause.MAYBE_SENT);
+    say(Resolution.SEND);
 
     assertThat(text(rig.next().payload())).isEqualTo("-9");
-  }
-
-  @Test
-  void ifThatRepairWasLostTooItsRefundIsAskedAboutAsWell() {
-    EffectId id = rig.request(effect(CHARGE, "ann", "9"));
-    resume();
-    rig.outbox.mayHaveLeft(1);
-    rig.repair(id, null);
-    assertOnlyAsked();
-
-    say(Resolution.HAPPENED);
-
-    assertOnlyAsked();
   }
 
   @Test
   void whatIsStillWithheldIsNotSentToFindOut() {
     EffectId id = rig.delivered(effect(CHARGE, "ann", "9"));
     rig.repair(id, null);
-    resume();
+    rig.resume();
     rig.outbox.withhold(List.of(rig.repair));
 
     assertThat(rig.soon()).isEmpty();
@@ -145,6 +135,13 @@ class ResumedOutboxTest {
 
   private static void rebook(Rig in) {
     in.repair(in.delivered(effect(SMS, "ann", "9")), effect(SMS, "ann", "5"));
+  }
+
+  private void rebookAfterALoss() {
+    EffectId id = rig.delivered(effect(SMS, "ann", "9"));
+    rig.resume();
+    rig.repair(id, effect(SMS, "ann", "5"));
+    rig.soon();
   }
 
   /** The rebooking that has left in the history that is lost. */
@@ -158,9 +155,7 @@ class ResumedOutboxTest {
   @Test
   void happenedForTheVoidOfALostRepairSendsNoRebooking() {
     Attempt rebooking = lostRebooking();
-    rig.outbox.mayHaveLeft(1);
-    rebook(rig);
-    rig.soon();
+    rebookAfterALoss();
 
     say(Resolution.HAPPENED);
 
@@ -176,21 +171,18 @@ class ResumedOutboxTest {
   void aRebookingThatARepairFindsWrongIsVoidedUnderTheKeyThatItHad(boolean isItsRepairLost) {
     Attempt rebooking = lostRebooking();
     if (isItsRepairLost) {
-      rig.outbox.mayHaveLeft(1);
-      rebook(rig);
-      rig.soon();
+      rebookAfterALoss();
     } else {
       rebook(rig);
-      resume();
+      rig.resume();
     }
 
     rig.repair(rebooking.effect(), null);
-    assertThat(rig.soon()).isEmpty();
-    say(Resolution.HAPPENED);
-    assertOnlyAsked();
-    say(Resolution.HAPPENED);
+    assertOnlyAsked(Cause.HOLDING_UNKNOWN);
+    String held = Rig.holdings(Map.of(rebooking.key(), effect(SMS, "ann", "5")), null);
+    rig.resolve(Resolution.HOLDS, rig.parked().getFirst(), held);
 
-    assertVoidsOnceItIsGiven(rebooking.key());
+    assertThat(rig.next().amends()).containsExactly(rebooking.key());
     assertThat(rig.parked()).isEmpty();
   }
 
@@ -205,7 +197,7 @@ class ResumedOutboxTest {
     lost.repair(id, effect(SMS, "ann", "7"));
     Attempt rebooking = lost.next();
     rig.delivered(stands);
-    rig.outbox.mayHaveLeftThrough(id.action().position()::clock);
+    rig.resume();
     rig.repair(id, effect(SMS, "ann", "7"));
     rig.soon();
     say(Resolution.HAPPENED);
@@ -219,7 +211,7 @@ class ResumedOutboxTest {
   @ValueSource(strings = {"9", "5"})
   void aChargeThatMayHaveBeenRefundedPassesToNoOtherAction(String amount) {
     EffectId first = rig.delivered(effect(CHARGE, "ann", "9"));
-    rig.outbox.mayHaveLeft(1);
+    rig.resume();
     rig.repair(first, null);
     rig.soon();
 
@@ -232,7 +224,7 @@ class ResumedOutboxTest {
   @Test
   void andOneThatMayHaveBeenMadeTakesOverNoOther() {
     EffectId first = rig.request(null);
-    rig.outbox.mayHaveLeft(1);
+    rig.resume();
     rig.repair(first, effect(CHARGE, "ann", "9"));
     rig.soon();
 
@@ -244,9 +236,7 @@ class ResumedOutboxTest {
 
   @Test
   void aKeyThatNoEffectCouldHaveIsRefused() {
-    rig.outbox.mayHaveLeft(1);
-    rebook(rig);
-    rig.soon();
+    rebookAfterALoss();
     EffectId id = rig.parked().getFirst().id();
     say(Resolution.HAPPENED);
     say(Resolution.HAPPENED);
@@ -258,8 +248,9 @@ class ResumedOutboxTest {
   }
 
   private void assertVoidsOnceItIsGiven(String key) {
-    assertThat(rig.soon()).isEmpty();
-    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.KEY_UNKNOWN);
+    assertOnlyAsked(Cause.MAYBE_SENT);
+    say(Resolution.SEND);
+    assertOnlyAsked(Cause.KEY_UNKNOWN);
     rig.resolve(Resolution.SEND, rig.parked().getFirst(), "{\"key\": \"" + key + "\"}");
     assertThat(rig.next().amends()).containsExactly(key);
   }

@@ -15,6 +15,7 @@ import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Claimed;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.Holdings;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
@@ -96,6 +97,8 @@ final class Rig implements Outbox.Host {
   private Releases releases = Releases.NONE.plus(new Releases.Activation(0, 0, 1, Map.of()));
   private Staging staging;
   private long term;
+  private long tenure;
+  private Outbox.LostTime lostTime = Outbox.LostTime.NONE;
 
   Rig() {
     restart();
@@ -138,6 +141,7 @@ final class Rig implements Outbox.Host {
     dispatched.clear();
     staging = new Staging(store, ++term, 4);
     outbox = new Outbox(staging, new Outputs(1), catalog, 1, Settings.defaults("rig"), this);
+    outbox.leadAs(tenure);
     for (Review.Kind kind : Review.Kind.values()) {
       outbox
           .holds()
@@ -283,9 +287,47 @@ final class Rig implements Outbox.Host {
 
   /** The key of the request that an effect is asked about. */
   String keyInDoubt(EffectId id) {
-    var book = new OutboxStore(new Staging(store, 0, 4), 1);
+    var book = book();
     Operation operation = Objects.requireNonNull(book.get(id).operation);
     return book.get(Objects.requireNonNullElse(operation.carrier, id)).key("rig", operation.number);
+  }
+
+  OutboxStore book() {
+    return new OutboxStore(new Staging(store, 0, 4), 1, this::lostTime);
+  }
+
+  /** It has gone back to this state, and a lost history may have gone on from here until now. */
+  void resume() {
+    restart();
+    tenure++;
+    lostTime = new Outbox.LostTime(now + 1000, now + 1000);
+    now += 2000;
+    outbox.resumed(Long.MAX_VALUE);
+    commit();
+    restart();
+  }
+
+  @Override
+  public Outbox.LostTime lostTime() {
+    return lostTime;
+  }
+
+  /** The input of {@code holds}, given the key and the effect of each thing that stands. */
+  static String holdings(Map<String, Run.Effect> standing, Holdings.@Nullable Others others) {
+    var held = new ArrayList<Holdings.Item>();
+    standing.forEach(
+        (key, it) ->
+            held.add(
+                new Holdings.Item(
+                    it.kind(), it.reference(), Results.parse(it.payload()), key, null)));
+    return Json.write(new Holdings(held, others));
+  }
+
+  Reply state(EffectKind<?> kind, String holdings) {
+    var author = new Control.Author("olga", "Their export", "");
+    Reply reply = outbox.submit(new OutboxCommand.State(author, kind.name(), holdings), now);
+    commit();
+    return reply;
   }
 
   List<EffectView> parked() {
@@ -316,7 +358,7 @@ final class Rig implements Outbox.Host {
   /** Leaves entries as those of format 2 are read, in a store that has just been converted. */
   void upgrade(EffectId... ids) {
     staging = new Staging(store, ++term, 4);
-    var book = new OutboxStore(staging, 1);
+    var book = new OutboxStore(staging, 1, this::lostTime);
     for (EffectId id : ids) {
       Entry entry = book.findOrDelivered(id);
       entry.release = null;

@@ -75,7 +75,7 @@ public final class Aftermath {
   }
 
   private List<String> unordered(List<String> names) {
-    return parts.loss().inQuestionThrough() == 0
+    return !parts.loss().isOpen()
         ? List.of()
         : names.stream().filter(name -> !parts.revocations().current().isBlocked(name)).toList();
   }

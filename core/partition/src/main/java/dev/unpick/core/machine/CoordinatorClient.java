@@ -136,7 +136,6 @@ final class CoordinatorClient {
 
     outbox.withhold(withheld.get());
     outbox.releaseCorrections(repairs.standing().released());
-    outbox.mayHaveLeftThrough(parts.loss()::inQuestionThrough);
   }
 
   /**

@@ -213,9 +213,6 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
         }
         parts.post().respond(ticket, outbox.submit(report, now));
       }
-      case OutboxCommand.DoubtKeys doubt ->
-          respond(
-              ticket, () -> outbox.doubtKeys(doubt, parts.history()::live, parts.loss().foundAt()));
       case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
       case Command.Vouch vouch -> respond(ticket, () -> vouch.answer(coordinatorClient::isBlocked));
       case Control _,
@@ -428,6 +425,11 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
   @Override
   public Releases releases() {
     return parts.code().releases();
+  }
+
+  @Override
+  public Outbox.LostTime lostTime() {
+    return parts.loss().time();
   }
 
   @Override

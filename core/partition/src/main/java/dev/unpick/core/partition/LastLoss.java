@@ -5,6 +5,7 @@ import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.RedoneLosses;
+import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Limits;
@@ -148,13 +149,17 @@ public final class LastLoss {
     }
   }
 
-  private boolean isOpen() {
+  public boolean isOpen() {
     return closed.get() < foundAt.get();
   }
 
-  /** Whatever a repair wants for the actions up to this clock value may have left already. Or 0. */
-  public long inQuestionThrough() {
-    return isOpen() ? Math.max(lost.get().untilClock(), lastRerun.get()) : 0;
+  /** What all its losses may have changed. Closing their questions proves nothing about that. */
+  public Outbox.LostTime time() {
+    if (foundAt.get() == 0) {
+      return Outbox.LostTime.NONE;
+    }
+    long through = Math.max(lost.get().untilClock(), foundAt.get());
+    return new Outbox.LostTime(through, Math.max(through, lastRerun.get()));
   }
 
   /**

@@ -122,15 +122,6 @@ public final class Repairs {
     for (var each : open.entrySet()) {
       waits |= directive.closes(each.getKey()) && each.getValue().endAlone();
     }
-    for (Directive.Drive drive : directive.drafts()) {
-      Directive.Redo redo = drive.brief() == null ? null : drive.brief().redo();
-      if (redo != null && redo.mayHaveLeft()) {
-        outbox.mayHaveLeft(drive.epoch());
-        open.keySet().stream()
-            .filter(epoch -> epoch <= lostThrough.get())
-            .forEach(outbox::mayHaveLeft);
-      }
-    }
     return waits;
   }
 

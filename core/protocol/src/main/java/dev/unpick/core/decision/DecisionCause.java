@@ -39,6 +39,7 @@ public enum DecisionCause {
   MAYBE_FAILED("May have been corrected by a message that has since failed"),
   NOT_LOST("Was called lost, but has been carried out after all"),
   MAYBE_SENT("May have been put right already, in what a resume or a restore has lost"),
+  HOLDING_UNKNOWN("May stand in any of its forms, since a resume or a restore has lost its steps"),
   TAKEN_BACK_TWICE("Was reversed, and also undone or amended by a person"),
   KEY_UNKNOWN("Is to be taken back, and a resume or a restore has lost the key that it left under"),
   TELLS_OF_LEFT("May tell of an outside effect that was left as it is, and so be untrue");
@@ -122,6 +123,16 @@ public enum DecisionCause {
           "It goes on at the receiver that you name, or else at the one of its action's time.");
   private static final Option SEND_FOR_KEY =
       new Option("send", "It is taken back under the key that you give, or else the one shown.");
+  private static final Option SEND_AS_SHOWN =
+      new Option(
+          "send",
+          "You have checked that the receiver holds just what is shown as sent, under the key that"
+              + " is shown or that you give. It is put right from there.");
+  private static final Option HOLDS =
+      new Option(
+          "holds",
+          "You say what the receiver holds, and it is put right from there. Said of the group, that"
+              + " also serves later repairs.");
   private static final Option LOST =
       new Option(
           "lost",
@@ -166,7 +177,9 @@ public enum DecisionCause {
       case NO_COMPENSATION, KIND_MISSING -> List.of(HAPPENED, LEAVE);
       case OUTCOME_UNKNOWN -> List.of(HAPPENED, SEND_IN_DOUBT, LEAVE, LOST);
       case REPLACES_LEFT -> List.of(HAPPENED, SEND_BESIDE, LEAVE);
-      case KEY_UNKNOWN -> List.of(HAPPENED, SEND_FOR_KEY, LEAVE);
+      case MAYBE_SENT -> List.of(HAPPENED, SEND_AS_SHOWN, HOLDS, LEAVE);
+      case HOLDING_UNKNOWN -> List.of(HOLDS, LEAVE);
+      case KEY_UNKNOWN -> List.of(HAPPENED, SEND_FOR_KEY, HOLDS, LEAVE);
       case RECEIVER_UNKNOWN -> List.of(HAPPENED, SEND_THERE, LEAVE);
       case LATE,
           COMPENSATION_THREW,
@@ -177,7 +190,6 @@ public enum DecisionCause {
           ASKED_BEFORE,
           MAYBE_FAILED,
           NOT_LOST,
-          MAYBE_SENT,
           TELLS_OF_LEFT,
           TAKEN_BACK_TWICE ->
           List.of(HAPPENED, SEND, LEAVE);

@@ -1,0 +1,229 @@
+package dev.unpick.core.outbox;
+
+import static dev.unpick.core.outbox.Rig.CHARGE;
+import static dev.unpick.core.outbox.Rig.LABEL;
+import static dev.unpick.core.outbox.Rig.MAIL;
+import static dev.unpick.core.outbox.Rig.effect;
+import static dev.unpick.core.outbox.Rig.holdings;
+import static dev.unpick.core.outbox.Rig.text;
+import static dev.unpick.model.api.Holdings.Others.EMPTY;
+import static dev.unpick.model.api.Holdings.Others.UNCHANGED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.Resolution;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Run;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After a loss, one word about a kind says what its receiver holds, for all repairs to come. */
+class StatementsTest {
+  private static final Run.Effect NINE = effect(CHARGE, "ann", "9");
+  private static final Run.Effect FIVE = effect(CHARGE, "ann", "5");
+
+  private final Rig rig = new Rig();
+  private final EffectId charge = rig.delivered(NINE);
+  private final String lostKey = charge.key("lost", 2);
+
+  private void assertAsked(EffectId... ids) {
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).extracting(EffectView::id).containsExactly(ids);
+  }
+
+  private List<String> sentTexts() {
+    return rig.soon().stream().map(it -> text(it.payload())).toList();
+  }
+
+  @Test
+  void itAnswersWhatIsAskedAndWhatWouldBe() {
+    EffectId other = rig.delivered(effect(CHARGE, "bob", "3"));
+    rig.resume();
+    rig.repair(charge, null);
+    assertAsked(charge);
+
+    rig.state(CHARGE, holdings(Map.of(), UNCHANGED));
+    rig.restart();
+    rig.repair(other, null);
+
+    assertThat(sentTexts()).containsExactlyInAnyOrder("-9", "-3");
+  }
+
+  @Test
+  void aReferenceThatItDoesNotCoverIsStillAskedAbout() {
+    rig.resume();
+    rig.state(CHARGE, holdings(Map.of(lostKey, effect(CHARGE, "bob", "5")), null));
+    rig.state(LABEL, holdings(Map.of(), UNCHANGED));
+
+    rig.repair(charge, null);
+
+    assertAsked(charge);
+  }
+
+  @Test
+  void whatALostRepairHasSentIsTakenBackUnderItsKey_andAPlanForeseesThat() {
+    rig.resume();
+    assertThat(rig.outbox.forecast(rig.action(charge), NINE, FIVE, rig.now))
+        .isEqualTo(new Tally.Outside(0, 0, 0, 1));
+    rig.state(CHARGE, holdings(Map.of(lostKey, FIVE), UNCHANGED));
+    assertThat(rig.outbox.forecast(rig.action(charge), NINE, FIVE, rig.now))
+        .isEqualTo(new Tally.Outside(1, 0, 0, 0));
+
+    rig.repair(charge, null);
+
+    Attempt refund = rig.next();
+    assertThat(text(refund.payload())).isEqualTo("-5");
+    assertThat(refund.amends()).containsExactly(lostKey);
+  }
+
+  @Test
+  void alsoIfItWentToAnotherReference() {
+    rig.resume();
+    rig.state(CHARGE, holdings(Map.of(lostKey, effect(CHARGE, "bob", "5")), EMPTY));
+
+    rig.repair(charge, null);
+
+    assertThat(rig.next().reference()).isEqualTo("bob");
+  }
+
+  @Test
+  void effectsThatShareAReferenceAreToldApartByTheirKeys() {
+    EffectId twin = rig.delivered(NINE);
+    rig.resume();
+    rig.state(CHARGE, holdings(Map.of(twin.key("rig", 0), NINE), EMPTY));
+
+    rig.repair(charge, null);
+    rig.repair(twin, null);
+
+    assertThat(rig.next().effect()).isEqualTo(twin);
+  }
+
+  @Test
+  void aLogOfRequestsIsNotTakenForWhatStands() {
+    rig.resume();
+    Run.Effect refund = effect(CHARGE, "ann", "-9");
+    rig.state(CHARGE, holdings(Map.of(charge.key("rig", 0), NINE, lostKey, refund), EMPTY));
+
+    rig.repair(charge, null);
+
+    assertAsked(charge);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", \"payload\": {\"text\": \"9\"}"})
+  void aLineWithNoKeyOnlySaysThatItsReferenceHasChanged(String rest) {
+    rig.resume();
+    rig.state(CHARGE, "{\"held\": [{\"reference\": \"ann\"" + rest + "}], \"others\": \"empty\"}");
+
+    rig.repair(charge, null);
+
+    assertAsked(charge);
+  }
+
+  @Test
+  void soDoesAnyLineAboutAMessage() {
+    EffectId told = rig.delivered(effect(MAIL, "ann", "9"));
+    EffectId untold = rig.delivered(effect(MAIL, "bob", "9"));
+    rig.resume();
+    rig.state(MAIL, holdings(Map.of(told.key("lost", 1), effect(MAIL, "ann", "9>5")), UNCHANGED));
+
+    rig.repair(told, null);
+    rig.repair(untold, null);
+
+    assertThat(rig.next().reference()).isEqualTo("bob");
+    assertThat(rig.parked()).extracting(EffectView::id).containsExactly(told);
+  }
+
+  @Test
+  void itDoesNotDenyWhatHasLeftSinceItWasMade() {
+    EffectId open = rig.request(effect(CHARGE, "bob", "3"));
+    rig.resume();
+    rig.state(CHARGE, holdings(Map.of(), EMPTY));
+    rig.answer(rig.next(), Outcome.done(""));
+
+    rig.repair(open, null);
+
+    assertAsked(open);
+  }
+
+  @Test
+  void theNextLossEndsIt_andWhatItHadSettled() {
+    EffectId other = rig.delivered(effect(CHARGE, "bob", "3"));
+    rig.resume();
+    rig.state(CHARGE, holdings(Map.of(lostKey, FIVE), UNCHANGED));
+    rig.repair(charge, FIVE);
+    assertAsked();
+
+    rig.resume();
+    rig.repair(charge, null);
+    rig.repair(other, null);
+
+    assertAsked(charge, other);
+  }
+
+  @Test
+  void aBookingThatWasMadeAgainGivesItsResultTheNewAnswer() {
+    EffectId label = rig.request(effect(LABEL, "ann", "9"));
+    rig.answer(rig.next(), Outcome.done("{\"tracking\": \"first\"}"));
+    rig.runResults();
+    rig.resume();
+    rig.state(
+        LABEL,
+        """
+        {"held": [{"reference": "ann", "payload": {"text": "5"}, "key": "%s",
+                   "answer": {"tracking": "second"}}]}\
+        """
+            .formatted(label.key("lost", 2)));
+
+    rig.repair(label, effect(LABEL, "ann", "5"));
+
+    assertAsked();
+    assertThat(rig.verdicts).singleElement().asString().contains("second");
+  }
+
+  @Test
+  void allThatAPersonFindsOfOneEffectIsTakenBack_butWhatIsRight() {
+    rig.resume();
+    rig.repair(charge, FIVE);
+    rig.soon();
+
+    String both = holdings(Map.of(charge.key("rig", 0), NINE, lostKey, FIVE), null);
+    rig.resolve(Resolution.HOLDS, rig.parked().getFirst(), both);
+
+    Attempt refund = rig.next();
+    assertThat(refund.amends()).containsExactly(charge.key("rig", 0));
+    rig.answer(refund, Outcome.done(""));
+    assertAsked();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"held\": []}",
+        "{\"others\": \"empty\"}",
+        "{\"held\": [], \"others\": \"whatever\"}",
+        "{\"held\": [null], \"others\": \"empty\"}",
+        "{\"held\": [{\"payload\": null}], \"others\": \"empty\"}",
+        "{\"held\": [{\"reference\": \"ann\", \"payload\": 9}], \"others\": \"empty\"}",
+        "{\"held\": [{\"reference\": \"ann\", \"payload\": {\"txt\": \"9\"}}], \"others\":"
+            + " \"empty\"}",
+        "{\"held\": [{\"reference\": \"ann\", \"key\": \"../x\"}], \"others\": \"empty\"}",
+      })
+  void oneThatIsBadIsRefusedWhole(String input) {
+    rig.resume();
+
+    assertThat(rig.state(CHARGE, input))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, it -> assertThat(it.problem()).isEqualTo(Problem.BAD_REQUEST));
+
+    rig.repair(charge, null);
+    assertAsked(charge);
+  }
+}
