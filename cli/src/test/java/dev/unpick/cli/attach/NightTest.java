@@ -1,9 +1,12 @@
 package dev.unpick.cli.attach;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.attach.journal.Journal;
+import dev.unpick.attach.journal.Layouts;
 import dev.unpick.attach.rules.RuleShares;
 import dev.unpick.lab.attach.Billing;
 import dev.unpick.lab.attach.Night;
@@ -16,10 +19,20 @@ import dev.unpick.testkit.Group;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,7 +51,7 @@ class NightTest extends WithRules {
 
   private Night play(long seed) throws Exception {
     var night = new Night(Night.someOrders(ORDERS, seed), seed);
-    before = ShopSql.SCHEMA + night.before();
+    before = ShopSql.SCHEMA + String.join("", night.before());
     open(before, ShopSql.RULES);
     night.play(this::serve);
     shop.settle();
@@ -126,6 +139,78 @@ class NightTest extends WithRules {
 
     var mistaken = compile("derive: {bills.pence: orders.total + 1}").byTable();
     assertThat(RuleShares.of(shop.own(), mistaken).getFirst().explained()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void withEightCompetingWriters_eachOrderThatEndsWrongIsNamedToAPerson(long seed)
+      throws Exception {
+    var night = new Night(Night.someOrders(4 * ORDERS, seed), seed);
+    before = ShopSql.SCHEMA + String.join("", night.before());
+    open(before, ShopSql.RULES);
+    var waiting = new ConcurrentLinkedQueue<Request>();
+    night.play((principal, sql) -> waiting.add(new Request(principal, sql)));
+    var byXid = new ConcurrentHashMap<Long, Request>();
+    try (var threads = Executors.newCachedThreadPool()) {
+      var writers = new ArrayList<Callable<Boolean>>();
+      while (writers.size() < 8) {
+        Sql pool = shop.connect("pool");
+        writers.add(() -> compete(pool, waiting, byXid));
+      }
+      for (Future<Boolean> writer : threads.invokeAll(writers)) {
+        writer.get();
+      }
+    }
+    shop.settle();
+    Sql own = shop.own();
+    new Journal(own, new Layouts(own))
+        .scan(
+            0,
+            Long.MAX_VALUE,
+            null,
+            commit -> requests.add(requireNonNull(byXid.get(commit.xid()))));
+    shop.revoke(Night.AGENT);
+
+    var named = new StringBuilder();
+    shop.unpick
+        .questions()
+        .forEach(it -> shop.unpick.listed(it).forEach(item -> named.append(item.note() + "\n")));
+    Map<String, List<String>> judge = judge(Set.of(Night.AGENT));
+    var wrong = new TreeSet<String>();
+    for (String table : List.of("orders", "lines", "bills")) {
+      var rows = new HashSet<>(shop.rows(table));
+      rows.removeAll(judge.getOrDefault(table, List.of()));
+      rows.forEach(row -> wrong.add(row.split("[(,]", -1)[1]));
+    }
+    assertThat(wrong)
+        .allSatisfy(
+            order -> assertThat(named).containsPattern("No rule explains .* of " + order + "\\b"))
+        .hasSizeLessThan(ORDERS);
+    assertThat(shop.rows("items")).isEqualTo(judge.get("items"));
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  private static boolean compete(Sql pool, Queue<Request> waiting, Map<Long, Request> byXid)
+      throws SQLException {
+    for (Request request; (request = waiting.poll()) != null; ) {
+      // An edit that misses its order, and commits after it, fits no serial judge.
+      Matcher order = Pattern.compile("^(?!insert into orders).*?'(o\\d+)'").matcher(request.sql);
+      if (order.find()
+          && pool.texts("select id from orders where id = ?", order.group(1)).isEmpty()) {
+        waiting.add(request);
+        continue;
+      }
+      pool.script("begin; set local unpick.principal = " + Sql.literal(request.principal));
+      byXid.put(pool.number("select pg_current_xact_id()"), request);
+      try {
+        pool.script(request.sql + "commit");
+      } catch (SQLException e) {
+        assertThat(e.getSQLState()).as("only a deadlock").isEqualTo("40P01");
+        pool.script("rollback");
+        waiting.add(request);
+      }
+    }
+    return true;
   }
 
   private Map<String, List<String>> judge(Set<String> revoked) throws Exception {

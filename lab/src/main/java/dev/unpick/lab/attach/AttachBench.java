@@ -1,18 +1,12 @@
 package dev.unpick.lab.attach;
 
 import dev.unpick.lab.bench.Figures;
-import dev.unpick.lab.postgres.Programs;
-import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code unpick lab bench attach}. */
@@ -21,13 +15,7 @@ import picocli.CommandLine.Option;
     description = "Revoke a role in a PostgreSQL database that pgbench keeps busy.",
     showDefaultValues = true)
 public final class AttachBench extends TerminalCommand {
-  private static final int PORTS = 8;
-
-  @Option(
-      names = "--postgres",
-      paramLabel = "DIR",
-      description = "PostgreSQL's programs. Default: those installed.")
-  private @Nullable Path postgres;
+  @Mixin private SiteOptions options = new SiteOptions();
 
   @Option(names = "--transactions", paramLabel = "N", description = "The bad role's, at least.")
   private int transactions = 90_000;
@@ -64,31 +52,18 @@ public final class AttachBench extends TerminalCommand {
       description = "Of the comparison of throughput. 0 leaves it out.")
   private int costRounds = 7;
 
-  @Option(
-      names = "--folder",
-      paramLabel = "DIR",
-      description = "Where to make the run's own folder.")
-  private Path folder = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(
-      names = "--ports",
-      split = ",",
-      paramLabel = "PORT",
-      description = "The first of eight free ports, or all eight.")
-  private List<Integer> ports = new ArrayList<>(List.of(7100));
-
   @Override
   protected Figures run(Terminal terminal) throws Exception {
     var figures = new Figures();
     if (costRounds > 0) {
       terminal.progress("Measuring the cost");
-      try (Site site = open()) {
+      try (Site site = options.open()) {
         site.startDatabase(scale, false);
         new Cost(site, figures).measure(costRounds);
       }
     }
     if (transactions > 0) {
-      try (Site site = open()) {
+      try (Site site = options.open()) {
         site.startDatabase(scale, faults);
         figures.put("postgres", site.primary().ask("postgres", "show server_version").getFirst());
         play(site, figures, terminal);
@@ -114,20 +89,5 @@ public final class AttachBench extends TerminalCommand {
     terminal.progress("Checking, after " + figures.number("repair_s") + " s");
     incident.checkAll(!revokeOnly);
     shop.check(figures);
-  }
-
-  private Site open() throws IOException {
-    Programs programs =
-        postgres != null
-            ? new Programs(postgres.toAbsolutePath())
-            : Programs.find()
-                .orElseThrow(
-                    () -> new CommandFailure("PostgreSQL is not installed. Give --postgres"));
-    return new Site(
-        programs,
-        folder,
-        ports.size() == PORTS
-            ? ports
-            : IntStream.range(0, PORTS).mapToObj(at -> ports.getFirst() + at).toList());
   }
 }

@@ -10,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
  * An agent triples some catalogue prices and the lines of old orders, and deletes some lines.
@@ -29,7 +31,7 @@ public final class Night {
   private final Random random;
   private final Map<String, Integer> prices = new LinkedHashMap<>();
   private final List<String> tripled;
-  private int lateOrders;
+  private final AtomicInteger lateOrders = new AtomicInteger();
 
   public Night(List<ShopSql.Order> orders, long seed) {
     this.orders = orders;
@@ -56,11 +58,12 @@ public final class Night {
   }
 
   /** What there is before anything is recorded: the catalogue, and half of the orders. */
-  public String before() {
-    return prices.entrySet().stream()
+  public List<String> before() {
+    String catalogue =
+        prices.entrySet().stream()
             .map(it -> "(%s, %d, 1000000)".formatted(Sql.literal(it.getKey()), it.getValue()))
-            .collect(joining(", ", "insert into items values ", ";"))
-        + old().stream().map(ShopSql::place).collect(joining());
+            .collect(joining(", ", "insert into items values ", ";"));
+    return Stream.concat(Stream.of(catalogue), old().stream().map(ShopSql::place)).toList();
   }
 
   private List<ShopSql.Order> old() {
@@ -98,7 +101,7 @@ public final class Night {
 
   /** One more customer orders an item whose price the agent has tripled, and is billed. */
   public void orderLate(Till till) throws SQLException {
-    String id = "late-" + ++lateOrders;
+    String id = "late-" + lateOrders.incrementAndGet();
     String sku = tripled.get(tripled.size() - 1 - random.nextInt(Math.ceilDiv(tripled.size(), 2)));
     till.run("web", ShopSql.place(new ShopSql.Order(id, id, List.of(new ShopSql.Line(sku, 2, 0)))));
     till.run("biller", ShopSql.bill(id));

@@ -39,6 +39,10 @@ final class Site implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   final Path folder;
+
+  /** The role of the installation and the adapter. */
+  String installer = Server.ADMIN;
+
   private final Programs programs;
 
   /** The primary's, the standby's, and two for each node. */
@@ -64,13 +68,17 @@ final class Site implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(stopOnExit);
   }
 
-  void startDatabase(int scale, boolean withStandby) throws Exception {
+  void startServer(List<String> roles) throws Exception {
     servers.add(Server.create(programs, folder.resolve("first")));
     primary().start(ports.get(0), "");
-    primary().run("postgres", "create database " + TEMPLATE);
-    for (String role : List.of("app", "bad", "clerk", "agent")) {
+    for (String role : roles) {
       primary().run("postgres", "create user %s password '%s'".formatted(role, primary().password));
     }
+  }
+
+  void startDatabase(int scale, boolean withStandby) throws Exception {
+    startServer(List.of("app", "bad", "clerk", "agent"));
+    primary().run("postgres", "create database " + TEMPLATE);
     Programs.run(primary().client("pgbench", Server.ADMIN, "-qi", "-s", scale, TEMPLATE));
     primary().run(TEMPLATE, "grant all on all tables in schema public to public");
     if (withStandby) {
@@ -107,12 +115,20 @@ final class Site implements AutoCloseable {
 
   /** Each database is the service of its name. */
   void attach(String... databases) throws Exception {
-    var file = new StringBuilder("name: attach\nservices:\n");
+    var file = new StringBuilder("services:\n");
     for (String database : databases) {
       file.append("  - {name: %s, attached: true}\n".formatted(database));
       Programs.run(attachCommand("install", database));
     }
-    file.append("nodes:\n");
+    startNodes(file.toString());
+    for (String database : databases) {
+      startAdapter(database);
+    }
+  }
+
+  /** Takes the cluster file, but for its name and nodes. */
+  void startNodes(String settings) throws Exception {
+    var file = new StringBuilder("name: attach\n" + settings + "nodes:\n");
     for (int node = 1; node <= 3; node++) {
       file.append(
           "  - {name: n%d, port: %d, peerPort: %d, memory: 1500m}\n"
@@ -125,9 +141,6 @@ final class Site implements AutoCloseable {
         new Tokens(cluster.name(), KeyRing.open(cluster.secrets()))
             .mint(Identity.of("lab", Role.OPERATOR, Duration.ofDays(1)));
     client = UnpickClient.builder(cluster.urls(), token).deadline(PATIENCE).connect();
-    for (String database : databases) {
-      startAdapter(database);
-    }
   }
 
   ProcessBuilder attachCommand(String verb, String database) {
@@ -141,7 +154,7 @@ final class Site implements AutoCloseable {
             "attach",
             verb,
             database,
-            "--db=" + primary().url(database));
+            "--db=" + primary().url(database).replace(Server.ADMIN, installer));
     command.environment().remove("UNPICK_TOKEN");
     command.environment().put("PGPASSWORD", primary().password);
     command.environment().put("UNPICK_CLUSTER", folder.resolve("cluster.yaml").toString());

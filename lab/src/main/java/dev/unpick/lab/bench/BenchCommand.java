@@ -1,6 +1,7 @@
 package dev.unpick.lab.bench;
 
 import dev.unpick.lab.attach.AttachBench;
+import dev.unpick.lab.attach.BoundaryBench;
 import picocli.CommandLine.Command;
 
 /** {@code unpick lab bench}. */
@@ -30,6 +31,7 @@ import picocli.CommandLine.Command;
       TpccScenario.class,
       AppScenario.class,
       AttachBench.class,
+      BoundaryBench.class,
       Live.class,
       Failover.class,
       Ramp.class,
