@@ -51,6 +51,15 @@ class CommandsTest extends CafeCluster {
   }
 
   @Test
+  void closingAQuestionAboutUnseenReadersNeedsAnAcceptance() {
+    String id = "999:unseen-readers:shop.items";
+    assertThat(run("decision", "close", id, "--reason=Read").err()).contains("--accept-untraced");
+    assertThat(run("decision", "close", id, "--reason=Read", "--accept-untraced").err())
+        .doesNotContain("--accept-untraced")
+        .contains("999");
+  }
+
+  @Test
   void aFixByHandIsListedAndUndone_andItsQuestionClosed() {
     ok("edit", "cafe.menu", "flan", "price=30", "--insert");
     ok("edit", "cafe.tab", "pat", "owed=100", "--insert");

@@ -29,6 +29,7 @@ function close(question, closed) {
     "p",
     {},
     "You have dealt with all that it lists. No data changes.",
+    question.kind === "unseen-readers" && " You accept that other work which read those values is not traced.",
     question.holdsEffects && " The repair's outside effects then go out.",
   );
   confirmWithReason({ title: "Close the question", body, verb: "Close" }, async (reason, key) => {
@@ -108,10 +109,14 @@ export function questionCard(question, ticked, closed) {
 
 /** A line for each of a repair's questions, open or closed. */
 export const questionBanners = (questions) =>
-  questions.map(({ text, open, closings }) => {
+  questions.map(({ kind, text, open, closings }) => {
     const last = closings.at(-1);
     return open
       ? h("p.banner.warn", {}, `${text}. `, h("a", { href: link("decisions") }, "Answer this"))
       : last &&
-          h("p.note", {}, `${text}. ${last.principal} closed this at ${moment(last.atMicros)}: ${last.reason}`);
+          h(
+            kind === "unseen-readers" ? "p.banner.warn" : "p.note", // Closing it traces nothing.
+            {},
+            `${text}. ${last.principal} closed this at ${moment(last.atMicros)}: ${last.reason}`,
+          );
   });

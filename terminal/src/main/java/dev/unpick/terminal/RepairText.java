@@ -75,7 +75,11 @@ public final class RepairText {
           repair.partitions().isEmpty() ? "applying" : "applying: " + published + " of " + actions;
       case NEEDS_APPROVAL ->
           "published " + published + " of " + actions + ", outside effects wait for approval";
-      case DONE -> "done: " + actions + (repair.settled() ? "" : ", compensations under way");
+      case DONE ->
+          "done: "
+              + actions
+              + (repair.settled() ? "" : ", compensations under way")
+              + untraced(repair);
       case DISCARDED, STOPPING, STOPPED -> repair.state().toString();
     };
   }
@@ -133,7 +137,15 @@ public final class RepairText {
   public static String state(RepairView repair) {
     List<String> later =
         repair.reversals().stream().map(each -> Long.toString(each.repair())).toList();
-    return repair.state() + (later.isEmpty() ? "" : ", changed by " + Words.some(later));
+    return repair.state()
+        + (repair.untraced().isEmpty() ? "" : ", not all traced")
+        + (later.isEmpty() ? "" : ", changed by " + Words.some(later));
+  }
+
+  private static String untraced(RepairView repair) {
+    return repair.untraced().isEmpty()
+        ? ""
+        : ". Not traced: what else read " + String.join(", ", repair.untraced());
   }
 
   private static String stage(RepairView repair) {
@@ -146,7 +158,8 @@ public final class RepairText {
       case DONE ->
           "done at "
               + Words.time(repair.doneMicros())
-              + (repair.settled() ? "" : ", with compensations or follow-ups still open");
+              + (repair.settled() ? "" : ", with compensations or follow-ups still open")
+              + untraced(repair);
       case DISCARDED -> "discarded";
       case STOPPING -> "stopping. Its outside effects wait, while its changes are being taken back";
       case STOPPED -> "stopped. A later repair has taken its changes back";

@@ -36,6 +36,11 @@ record Caveats(
       long counted = repair.partitions().stream().mapToLong(it -> it.tally().actionCount()).sum();
       add(gaps, counted - own.actionCount(), "Actions of this repair that have expired");
     }
+    if (!repair.untraced().isEmpty()) {
+      gaps.add(
+          "Work that read wrong values is not traced, beyond the rules, in "
+              + String.join(", ", repair.untraced()));
+    }
     add(gaps, own.withoutCode, "Actions whose code the nodes said was missing");
     add(
         gaps,

@@ -47,7 +47,7 @@ record Caveats(Sql sql, Logs logs, Successors successors) {
 
   private Set<String> reasonsAgainst(Synced.Step step) throws SQLException {
     Commit commit = logs.commit(step.what().number());
-    boolean undoes = step.ends() && step.what().as() == null;
+    boolean undoes = step.ends() && step.what().ofCommit();
     var reasons = new LinkedHashSet<String>();
     if (undoes && commit.labels().size() > 1) {
       reasons.add(

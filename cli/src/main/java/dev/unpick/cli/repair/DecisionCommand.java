@@ -176,8 +176,11 @@ public final class DecisionCommand {
             "unpick decision undo ACTION... --question " + Words.quoted(id) + " --reason TEXT");
       }
       next.add(
-          "unpick decision close %s --seen %d --reason TEXT"
-              .formatted(Words.quoted(id), question.count()));
+          "unpick decision close %s --seen %d%s --reason TEXT"
+              .formatted(
+                  Words.quoted(id),
+                  question.count(),
+                  question.kind() == Question.Kind.UNSEEN_READERS ? " --accept-untraced" : ""));
       if (question.open()) {
         terminal.say("\n" + ChangeText.block("Next", next));
       }
@@ -190,6 +193,12 @@ public final class DecisionCommand {
       description = "Close a repair's question, once you have dealt with its list.")
   static final class Close extends OneQuestion {
     @Option(
+        names = "--accept-untraced",
+        description =
+            "For unseen-readers: accepts that other work which read the values may stay wrong.")
+    private boolean acceptsUntraced;
+
+    @Option(
         names = "--seen",
         paramLabel = "COUNT",
         description = "From `decision show`: refuses if the list has grown since.")
@@ -199,6 +208,11 @@ public final class DecisionCommand {
 
     @Override
     protected Object run(Terminal terminal, Connection connection) {
+      if (Question.Key.parse(id).kind() == Question.Kind.UNSEEN_READERS && !acceptsUntraced) {
+        throw new CommandFailure(
+            "Closing this traces nothing, and work that read those values may still be wrong. Add"
+                + " --accept-untraced to accept that");
+      }
       RepairView repair = connection.inspector().closeQuestion(id, seen, reason.text());
       terminal.say("Question " + id + " is closed.");
       return Question.Key.parse(id).among(repair.questions());

@@ -2,14 +2,22 @@ package dev.unpick.cli.attach;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.attach.rules.UnsentRows;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.lab.attach.Billing;
 import dev.unpick.lab.attach.ShopSql;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.attach.Sync;
 import dev.unpick.model.view.CellName;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.model.view.Why;
 import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.RepairText;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -205,7 +213,7 @@ class RulesTest extends WithRules {
   }
 
   @Test
-  void aSumOfTooManyRowsStands_andIsAskedAbout() throws Exception {
+  void aSumOfTooManyRowsStands_andIsListed() throws Exception {
     open(
         ShopSql.SCHEMA
             + CATALOGUE
@@ -216,6 +224,68 @@ class RulesTest extends WithRules {
     run("clerk", ShopSql.total("a"));
     shop.revoke("bot");
     assertThat(total("a")).isEqualTo("60001");
+    assertThat(listed("lines")).anyMatch(it -> it.contains("orders.total of a"));
+  }
+
+  private List<String> listed(String table) {
+    return shop.unpick.questions().stream()
+        .filter(it -> it.subject().equals("shop." + table))
+        .flatMap(it -> shop.unpick.listed(it).stream())
+        .map(QuestionItem::note)
+        .toList();
+  }
+
+  private static String basket(String order, int pence) {
+    return "insert into orders values ('%1$s'); insert into lines values ('%1$s', 0, 'tea', 1, %2$d);"
+            .formatted(order, pence)
+        + ShopSql.total(order);
+  }
+
+  @Test
+  void aWrongPriceThatIsSavedAfterItWasReplacedIsListed_orAskedAboutOnceItIsUndone()
+      throws Exception {
+    open();
+    run("buyer", ShopSql.setPrice("tea", 110));
+    run("web", basket("early", 90));
+    shop.as("bot", BAD_TEA);
+    run("buyer", ShopSql.setPrice("tea", 120));
+    run("web", basket("stale", 330));
+    run("web", order("sound", "tea"));
+    shop.revoke("bot");
+    assertThat(listed("items").stream().filter(it -> it.contains("No rule explains")))
+        .singleElement(STRING)
+        .contains("lines.pence of stale,0");
+    run("web", basket("late", 330));
+    run("web", basket("discounted", 90));
+    shop.settle();
+    assertThat(groups()).containsEntry("+unexplained:shop.lines.pence", 1L);
+    assertThat(shop.inspect().backlogs().partitions().getFirst().unexplainedWrites()).isEqualTo(4);
+  }
+
+  @Test
+  void aRepairNeverLooksCleanWhileReadersAreUntraced() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    shop.unpick.as("biller").call(Billing.BILL, new Billing.Bill("a", "a", 300));
+    shop.requests = sync -> exposedUntil(sync, shop.unpick.now());
+    RepairView repair = shop.revoke("bot");
+    assertThat(listed("items")).anyMatch(it -> it.contains("pence: wrong at times"));
+    shop.unpick.questions().forEach(shop.unpick::close);
+    assertThat(
+            RepairText.summary(shop.inspect().summary(repair.id()))
+                .lines()
+                .findFirst()
+                .orElseThrow())
+        .endsWith("Not traced: what else read shop.items");
+    assertThat(RepairText.state(shop.unpick.show(repair))).isEqualTo("done, not all traced");
+  }
+
+  /** The engine's clock here is years ahead of the database's. */
+  private static Sync exposedUntil(Sync sync, Instant until) {
+    ObjectNode json = Json.MAPPER.valueToTree(sync);
+    json.withArray("exposures")
+        .forEach(it -> ((ObjectNode) it).put("untilMicros", until.toEpochMilli() * 1000));
+    return Json.read(json.toString(), Sync.class);
   }
 
   @ParameterizedTest

@@ -161,14 +161,18 @@ final class Firm implements AutoCloseable {
             site.startAdapter(SHOP);
           }
           site.awaitSettled(repair);
-          figures.put("rows_right_s", (System.nanoTime() - start) / 100_000_000 / 10.0);
+          figures.put("rows_right_s", secondsSince(start));
           figures.put("groups", site.inspect().decisionGroups(DecisionFilter.OPEN).size());
           keepAll();
-          figures.put("repair_s", (System.nanoTime() - start) / 100_000_000 / 10.0);
+          figures.put("repair_s", secondsSince(start));
         });
     awaitBills();
     keepAll();
     figures.put("orders_during_repair", late.get());
+  }
+
+  private static double secondsSince(long nanos) {
+    return Math.round((System.nanoTime() - nanos) / 1e8) / 10.0;
   }
 
   private void keepAll() throws Exception {

@@ -247,6 +247,7 @@ public sealed interface Query extends Command {
       String gatedBy,
       long unreportedSeconds,
       String unrecordedTables,
+      long unexplainedWrites,
       long everParked)
       implements Answer {}
 

@@ -101,6 +101,14 @@ public record RepairView(
     return needed == null ? Total.of(partitions) : needed;
   }
 
+  /** The tables of attached databases whose wrong values anybody may have read. It is for good. */
+  public List<String> untraced() {
+    return questions.stream()
+        .filter(it -> it.kind() == Question.Kind.UNSEEN_READERS)
+        .map(Question::subject)
+        .toList();
+  }
+
   public List<Question> openQuestions() {
     return questions.stream().filter(Question::open).toList();
   }

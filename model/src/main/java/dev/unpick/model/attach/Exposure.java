@@ -1,5 +1,6 @@
 package dev.unpick.model.attach;
 
+import dev.unpick.model.api.Question;
 import java.time.Instant;
 import java.util.List;
 
@@ -18,6 +19,19 @@ public record Exposure(
     long sinceMicros,
     long untilMicros,
     List<String> readers) {
+  /** In place of columns, for rows that were inserted or deleted. */
+  public static final String WHOLE_ROWS = "whole rows";
+
+  public Question.Key question(String service) {
+    return new Question.Key(repair, Question.Kind.UNSEEN_READERS, service + "." + table);
+  }
+
+  /** Takes a {@code table.column}. */
+  public boolean covers(String column) {
+    return column.startsWith(table + ".")
+        && (columns.contains(WHOLE_ROWS) || columns.contains(column.substring(table.length() + 1)));
+  }
+
   public String note() {
     return "%s: wrong at times from %s to %s, in rows such as %s. These roles could read the table: %s"
         .formatted(

@@ -39,6 +39,8 @@ public record Backlogs(
    * @param gatedBy why, or empty
    * @param unreportedSeconds since all of its attached database's transactions were last recorded,
    *     or 0
+   * @param unexplainedWrites how many cells there have ever got a value that their rules do not
+   *     explain
    */
   public record OfPartition(
       String name,
@@ -50,7 +52,8 @@ public record Backlogs(
       long heldEffects,
       long gatedSeconds,
       String gatedBy,
-      long unreportedSeconds) {}
+      long unreportedSeconds,
+      long unexplainedWrites) {}
 
   /**
    * A repair that is not finished, or has an open question. It is listed once for each wait.

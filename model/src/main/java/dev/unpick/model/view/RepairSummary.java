@@ -58,8 +58,8 @@ public record RepairSummary(
       return outside.containsKey(Attached.EFFECT)
           ? (service
               + " is an attached database. Its rows change as the compensations are carried out."
-              + " Nothing is re-executed there, and its reads are unknown: work that only read a"
-              + " wrong value is not found.")
+              + " Beyond its rules, its reads are unknown: work that only read a wrong value is not"
+              + " found.")
           : null;
     }
   }

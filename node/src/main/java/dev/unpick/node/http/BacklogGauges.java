@@ -34,6 +34,10 @@ final class BacklogGauges {
         "attached.lag.seconds",
         "Since its database was last fully recorded",
         OfPartition::unreportedSeconds);
+    partition(
+        "attached.unexplained.writes",
+        "Values so far that their rules do not explain",
+        OfPartition::unexplainedWrites);
     repair("repair.stalled.seconds", "Since its frontier moved", Wait.PROGRESS);
     repair("repair.outage.seconds", "How long silent partitions have held it up", Wait.OUTAGE);
     repair("repair.queued.seconds", "How long it has waited for another repair", Wait.TURN);

@@ -282,7 +282,7 @@ final class RepairQuestions {
       if (items.size() >= query.paging().limit()) {
         return new Query.Items(items, note.name());
       }
-      items.add(new QuestionItem(note.action(), null, note.text(), false, false));
+      items.add(new QuestionItem(note.action(), null, note.text(), false, false, null));
       from = note.name() + '\0';
     }
     return new Query.Items(items, null);

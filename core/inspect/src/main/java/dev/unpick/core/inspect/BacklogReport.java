@@ -132,7 +132,8 @@ public final class BacklogReport {
         queues.heldEffects(),
         queues.gatedSeconds(),
         queues.gatedBy(),
-        queues.unreportedSeconds());
+        queues.unreportedSeconds(),
+        queues.unexplainedWrites());
   }
 
   private static Backlogs.Queue dated(Query.Waiting queue, Map<Long, Long> ages) {

@@ -4,11 +4,13 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.Derivation;
 import dev.unpick.model.attach.Evaluation;
+import dev.unpick.model.attach.Expression;
 import dev.unpick.model.attach.Objection;
 import dev.unpick.model.attach.RowChange;
 import dev.unpick.model.attach.RowName;
 import dev.unpick.model.attach.Rule;
 import dev.unpick.model.attach.Ruled;
+import dev.unpick.model.attach.Shape;
 import dev.unpick.model.attach.Sources;
 import dev.unpick.model.attach.Sync;
 import java.util.ArrayList;
@@ -59,7 +61,7 @@ public final class RuleCheck {
   }
 
   /** It is safe to repeat until the entry has been followed. */
-  public Checked check(Sync.Entry entry) {
+  public Checked check(Sync.Entry entry, long horizon) {
     Sources sources = sourcesOf(entry);
     Set<RowName> listed = children.add(sources.links());
     for (RowChange row : sources.seen()) {
@@ -72,7 +74,7 @@ public final class RuleCheck {
     if (ruled.derivations().isEmpty()) {
       return new Checked(ruled, null);
     }
-    var trial = new Trial(entry);
+    var trial = new Trial(entry, horizon);
     var tried = new ArrayList<Derivation>();
     for (Derivation derivation : ruled.derivations()) {
       trial.run(ruled.rules().get(derivation.rule()), derivation).ifPresent(tried::add);
@@ -82,13 +84,15 @@ public final class RuleCheck {
 
   private final class Trial {
     private final Sync.Entry entry;
+    private final long horizon;
     private final HeldRows held;
     private final Set<RowName> changedUnseen;
     private int room = MOST_CELLS_READ;
     @Nullable Objection suspect;
 
-    Trial(Sync.Entry entry) {
+    Trial(Sync.Entry entry, long horizon) {
       this.entry = entry;
+      this.horizon = horizon;
       held = new HeldRows(traces, formers, parts.rows(), entry.rows());
       changedUnseen = strays.changedUnseen(entry.rows());
     }
@@ -154,18 +158,27 @@ public final class RuleCheck {
           if (began < undo.getValue() + COMMITTING_MICROS) {
             return true;
           }
-          suspect =
-              new Objection(
-                  Objection.UNEXPLAINED + parts.service().name() + "." + rule.target(),
-                  "It wrote %s to %s of %s. Its rule gives that only from values that a repair had undone"
-                      .formatted(
-                          CellChange.unmarked(derivation.written()),
-                          rule.target(),
-                          derivation.key()));
-          break;
+          suspect(rule, derivation);
+          return false;
+        }
+      }
+      // Somebody may have replaced the wrong value before its undo, which then changed nothing.
+      if (rule.value().op() == Expression.Op.COLUMN && read.size() == 2) {
+        Shape.Column source = rule.tables().getLast().columns().getFirst();
+        if (traces.wasUndone(read.getLast(), source, derivation.written(), horizon)) {
+          suspect(rule, derivation);
         }
       }
       return false;
+    }
+
+    private void suspect(Rule rule, Derivation derivation) {
+      suspect =
+          new Objection(
+              Objection.UNEXPLAINED + parts.service().name() + "." + rule.target(),
+              "It wrote %s to %s of %s. Its rule gives that only from values that a repair had undone"
+                  .formatted(
+                      CellChange.unmarked(derivation.written()), rule.target(), derivation.key()));
     }
   }
 

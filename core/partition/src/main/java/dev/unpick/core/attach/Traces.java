@@ -9,6 +9,7 @@ import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.attach.Objection;
 import dev.unpick.model.attach.RowChange;
 import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Shape;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Transaction;
 import dev.unpick.model.codec.Codec;
@@ -66,6 +67,13 @@ public final class Traces {
   @Nullable List<CellChange> held(RowName row) {
     Known found = known.get(row);
     return found == null ? null : found.cells;
+  }
+
+  boolean wasUndone(RowName row, Shape.Column column, @Nullable String value, long horizon) {
+    var set =
+        new CellChange(
+            column.name(), column.slot(), column.scale(), CellChange.How.SET, null, value, null);
+    return wrong.isRestoredBy(row, set, horizon);
   }
 
   /** Adds the cells of a row that have never changed. */

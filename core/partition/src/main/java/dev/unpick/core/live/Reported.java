@@ -11,8 +11,10 @@ import dev.unpick.core.attach.RuleCheck;
 import dev.unpick.core.attach.SentRows;
 import dev.unpick.core.attach.StepQueue;
 import dev.unpick.core.attach.Traces;
+import dev.unpick.core.attach.UnexplainedWrites;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.question.ListEntry;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.revocation.Revocations;
@@ -28,7 +30,6 @@ import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Problem;
-import dev.unpick.model.api.Question;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
@@ -53,6 +54,7 @@ import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.CommitTime;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
+import dev.unpick.model.view.TimeRange;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -98,6 +100,7 @@ public final class Reported {
   private final StepQueue steps;
   private final RuleCheck rules;
   private final SentRows sent;
+  private final UnexplainedWrites unexplained;
   private final Outbox outbox;
   private final ExpiringTables expiring;
   private final ConfirmedUndos confirmed;
@@ -139,6 +142,7 @@ public final class Reported {
     traces = new Traces(parts.service().name(), parts.staging(), expiring);
     this.outbox = outbox;
     rules = new RuleCheck(parts, traces, expiring);
+    unexplained = new UnexplainedWrites(parts, expiring);
     sent = new SentRows(parts.service().name(), parts.staging(), expiring);
     confirmed = new ConfirmedUndos(parts, outbox, expiring);
     aftermath = new Aftermath(parts);
@@ -158,8 +162,12 @@ public final class Reported {
     return !stored.get().detached && stored.get().enforced < revocations;
   }
 
-  /** Whether work that read a wrong value before its undo may have yet to be recorded. */
+  /** Whether work that read a wrong value before its undo may have yet to be recorded or listed. */
   public boolean trailsItsUndos() {
+    return lacksEntriesOfUndos() || unexplained.isSearching();
+  }
+
+  private boolean lacksEntriesOfUndos() {
     Progress at = stored.get();
     return !at.detached && at.reached != null && at.number < at.reached.number();
   }
@@ -213,13 +221,15 @@ public final class Reported {
       steps.giveUpOnFetched(now);
     }
     for (Exposure exposure : sync.exposures()) {
-      String table = parts.service().name() + "." + exposure.table();
+      var wrong =
+          new TimeRange(
+              exposure.sinceMicros(), Math.max(exposure.sinceMicros() + 1, exposure.untilMicros()));
       parts
           .questions()
-          .add(
-              new Question.Key(exposure.repair(), Question.Kind.UNSEEN_READERS, table),
-              null,
-              exposure.note());
+          .put(
+              exposure.question(parts.service().name()),
+              new ListEntry.Exposed(new ListEntry.Note(null, exposure.note()), wrong));
+      unexplained.search(exposure);
     }
     for (Sync.Ended ended : sync.outcomes()) {
       steps.end(ended, now);
@@ -234,6 +244,9 @@ public final class Reported {
   public void tick(long now) {
     steps.tick(now);
     aftermath.tick();
+    if (!lacksEntriesOfUndos()) {
+      unexplained.tick();
+    }
     sent.tick(question -> ask(question, now));
     expiring.tick(repairs.standing().horizon());
     if (pending != null && pending.deadline < now) {
@@ -355,7 +368,7 @@ public final class Reported {
       this.entry = entry;
       this.request = request;
       this.now = now;
-      checked = rules.check(entry);
+      checked = rules.check(entry, repairs.standing().horizon());
     }
 
     Runner.Outcome record() {
@@ -381,6 +394,7 @@ public final class Reported {
       if (outcome instanceof Runner.Committed(Action action)) {
         var id = new ActionId(parts.id(), action.position());
         sendValues(action);
+        unexplained.add(action, entry.micros(), checked.ruled());
         if (!action.run().calls().isEmpty()) {
           sent.add(stored.get().journal, entry.number(), id, checked.ruled().sends(), now);
         }

@@ -47,6 +47,9 @@ final class QuestionItems {
       evidence.budget.spend(1);
       if (entry instanceof ListEntry.Note note) {
         show(note);
+      } else if (entry instanceof ListEntry.Exposed exposed) {
+        items.add(
+            new QuestionItem(null, null, exposed.note().text(), false, false, exposed.wrong()));
       } else if (entry instanceof MovedCounter moved) {
         String rest =
             evidence.budget.walk(
@@ -75,7 +78,7 @@ final class QuestionItems {
         id == null || id.partition() != evidence.parts.id() ? null : history.get(id.position());
     items.add(
         stored == null
-            ? new QuestionItem(id, null, note.text(), false, false)
+            ? new QuestionItem(id, null, note.text(), false, false, null)
             : item(stored, note.text()));
   }
 
@@ -119,6 +122,6 @@ final class QuestionItems {
     evidence.budget.spendOn(stored.action().run().input());
     ActionLabel label = evidence.words.label(stored.action());
     return new QuestionItem(
-        label.id(), label, note, query.likely(), stored.current().isCancelled());
+        label.id(), label, note, query.likely(), stored.current().isCancelled(), null);
   }
 }

@@ -1,6 +1,7 @@
 package dev.unpick.core.query;
 
 import dev.unpick.core.attach.Lag;
+import dev.unpick.core.attach.UnexplainedWrites;
 import dev.unpick.core.outbox.Gate;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.WaitingCalls;
@@ -41,6 +42,7 @@ final class Queues {
         obstacle == null ? "" : obstacle.reason(),
         Lag.seconds(evidence.parts.staging().store(), evidence.now),
         Lag.unrecorded(evidence.parts.staging().store()),
+        UnexplainedWrites.count(evidence.parts.staging().store()),
         evidence.outbox.everParked() + evidence.parts.listings().askedLive());
   }
 

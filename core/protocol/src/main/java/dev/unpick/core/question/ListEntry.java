@@ -5,11 +5,12 @@ import dev.unpick.model.Hashes;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.view.TimeRange;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** What a question's list stores. It stands for one item or more. */
-public sealed interface ListEntry permits ListEntry.Note, MovedCounter {
+public sealed interface ListEntry permits ListEntry.Note, ListEntry.Exposed, MovedCounter {
   Codec<ListEntry> CODEC = new Codec<>((out, entry) -> entry.write(out), ListEntry::read);
 
   /** Tells it from the others in its list, and puts them in order. */
@@ -33,9 +34,36 @@ public sealed interface ListEntry permits ListEntry.Note, MovedCounter {
     return switch (tag) {
       case Note.TAG ->
           new Note(in.optional(id -> new ActionId(id.count(), id.position())), in.text());
+      case Exposed.TAG ->
+          new Exposed(new Note(null, in.text()), new TimeRange(in.number(), in.number()));
       case MovedCounter.TAG -> MovedCounter.read(in);
       default -> throw Decoder.unknown("entry", tag);
     };
+  }
+
+  /** A note about an attached database's values, with the time in which they were wrong. */
+  record Exposed(Note note, TimeRange wrong) implements ListEntry {
+    private static final int TAG = 7;
+
+    @Override
+    public String name() {
+      return note.name();
+    }
+
+    @Override
+    public long firstClock() {
+      return note.firstClock();
+    }
+
+    @Override
+    public int likely() {
+      return 0;
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.count(TAG).text(note.text).number(wrong.sinceMicros()).number(wrong.untilMicros());
+    }
   }
 
   /** One item, about an action or about none. */

@@ -1,0 +1,73 @@
+# Repairing across a database's boundary
+
+**The problem.** A pilot kept its orders in PostgreSQL and its billing in Unpick: 400 real orders, with an agent that tripled 40 prices and the lines of 154 orders.
+The revocation put the agent's 2,184 lines right. It left 106 totals and all 238 invoices wrong, and 188 customers overcharged by GBP 99,670, while every status was clean.
+No answer to a decision gave a right total: after a clerk's edit that should have led to 200, `keep` gave 600, "adds" 400, and `undo` lost the edit.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Services look up followed tables | It needs a first copy, a token to wait for, and a position for each read |
+| Run the SQL again | It sees today's rows, and so reprices old orders |
+| Handlers own the derived columns | They write back later than the bill that needed the value |
+| Record reads | That only raises questions. None of their answers gives the right total |
+| Re-execute the application, as Warp does | It needs the application's code, and versioned tables |
+| **Declared rules, worked out inside each transaction's own action** | Chosen. The engine sees rows, calls and effects, so `core.repair` and `core.replay` did not change |
+
+These were reasoned about, and only the last was run: first as a trial of 260 lines with the pilot's rules written out, which ended that night with nothing wrong and raised 439 decisions in two groups.
+
+A rule is not trusted. It counts for a transaction only if it reproduces what that wrote. The adapter names the cells (`CommitRules`), the partition tries the rule on what the database held (`RuleCheck`), and the replay works it out from the right cells (`Rederiver`).
+All three, and `attach check`, share one `Evaluation`. Differences leave as one voidable effect, which the adapter folds in after the transaction's own edits.
+
+## Smaller choices
+
+- **Rules travel in layouts.** Each edit already names its layout, so no commit needs a rule's version.
+- **Rules go by names, and a migration that would end one is refused.** Following renames needs slots, which a restored dump renumbers. A view or a column trigger would have had PostgreSQL follow both, but refuses `int` to `bigint`, and `CASCADE` drops it silently.
+  The first design let a migration end a `derive` with an alert. One rule for both kinds was less code.
+- **A sum needs a witness.** Children that never changed are unknown to Unpick. Asking the table when the adapter reports races with later writes, and worsens the longer the adapter is down. The trial's empty `UPDATE` takes locks.
+  A deferred trigger records the rows that its transaction did not write. It is only a first copy on demand: the check is always against the journal's order. A plain copy needs none, since a source that never changed cannot be repaired.
+- **`attach install` asks the cluster about each `send`.** A typo in the journal would otherwise stop the feed for good, and with it every revocation.
+- **Sent text is reported whole,** up to 10,000 characters a row. The first design refused columns that may pass 100, which its own example had.
+- **Rules count in each part of a large transaction.** The first design left those unexplained, but a nightly billing run is one.
+
+## Traps
+
+The trial met the first three as wrong answers. `RuleTrapsTest` has all.
+
+1. Work arrives between publishing and the undo. Its values are a live effect, which counted as sent. With 69 orders wrong, `--settled` exited 0. A repair now also waits until the journal is recorded past its undos, and for those effects.
+2. A transaction reads before an undo, and commits after it. The trial let the old value count until somebody set the cell. That would rewrite, weeks later and unasked, a discount that happens to equal the agent's price. Now it counts for a minute, and after that a person is asked.
+3. Unpick is restored, reads the journal again, and charged a card twice. Such entries run as possible repeats.
+4. The database is restored, and its lost bills' calls stand. `steps-lost` needs a repair, and there may be none, so they are a live decision.
+5. A reinstatement reprices what was ordered since the undo. That is the serial replay.
+6. Steps commit separately, so a total and its lines disagree for a moment. Readers of that moment are put right by 1 and 2.
+7. A kept run would bring old derived values back, so no rule counts for a transaction that cites receipts.
+8. Found while building: after a restore has lost a revocation, Unpick's "right" price is the agent's. Rules would have tripled every new order. `StrayRows` keeps rules off such rows until both sides agree.
+
+## Decisions
+
+A `wrong-row` used to be grouped by the first wrong cell that it met, which put 93 harmless notes beside 22 wrong totals. It now goes by what a person has to check: explained, beside (by the columns written), unexplained, or the wrong cell that it overwrote.
+Nothing can prove an edit harmless, since a column may follow from another by a rule that nobody declared. So those are still asked. Transactions that an earlier release recorded keep their old question, since a keep covers its text.
+
+The first design listed unexplained writes until a day after the undo. Each discount would then reopen a closed question. The list ends at the undo, and a later write is asked about only if an undone value explains it.
+
+## Measured
+
+`lab bench boundary`, on a machine that twelve other builds shared, so the times are no benchmark.
+
+| Run, on PostgreSQL 18 with real orders and four live writers | Wrong before | Wrong after | Groups | Rows right, all settled |
+|---|---|---|---|---|
+| 400 orders, and 715 during the repair | 2,191 lines, 162 customers, GBP 81,074 | Nothing | 6 | 4.7 s, 10.5 s |
+| 16,000 orders, and 14,066 during the repair | 67,571 lines, 1,845 customers, GBP 3.1 million | Nothing | 6 | 94 s, 205 s |
+
+The aim was 90,000 lines in 60 s, and that is missed. The larger run shared its eight cores with compilers and tests. It was not profiled.
+A database is one partition key, each changed transaction adds a step, and the six groups were kept one after another.
+With rules, placing and billing orders ran at 0.66 of the rate of a plain database, as the median of three noisy rounds with the nodes on the same cores. The aim was 0.70.
+
+With eight competing writers, 4 to 8 of 240 orders ended otherwise than a serial judge had them, and the repair's lists named each (`NightTest`).
+The first form of that test failed on an order that nothing named. An edit had run before its order was committed, and so had changed no row: the database was not serial there, with or without a repair.
+
+## Not done
+
+- `verify` still leaves attached transactions out, and says `incomplete`.
+- A value that another writer changed between its read and the commit is unexplained. The benchmark's live writers compete only for stock.
