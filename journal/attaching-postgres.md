@@ -110,4 +110,3 @@ The trigger's cost is mostly that of having one. With no adapter running, on 15,
 - A refused undo leaves Unpick's cells right and the database's wrong, so later writes there go on being asked about.
 - An application that saves whole rows keeps a bad value standing through its first save, so its questions come one round at a time.
 - The simulator and `lab faults` have no attached service.
-- Managed databases that give no true superuser are refused.

@@ -4,4 +4,4 @@
 - **Cause.** Only undos were looked for, and only by an adapter.
 - **Fix.** A lost reinstatement or replacement raises `steps-lost`, and `attach remove` looks too.
 - **Test.** `StatusTest.aLostReinstatementIsAskedAbout`.
-- **Cost and limits.** **Still open:** steps that 0.5.0 confirmed, since it did not note where in the journal they were. No fix was tried.
+- **Cost and limits.** Release 0.5.0 did not note where in the journal its steps were. Each of its repairs that undid something is [asked about](../doubts-in-attached-databases.md#undos-of-release-050). One that only reinstated is not.

@@ -2,6 +2,6 @@
 
 - **Found by** an outside check of attached databases, by a model. A save brought back an undone value. And a row that a clerk had entered again was there twice once its delete was undone. Nobody was asked.
 - **Cause.** Such a row goes by all of its values, so the saved row is another than the undone one. And an insert reads no count, since equal rows are allowed.
-- **Open.** No fix was tried, for lack of time.
-- **Test.** `OpenBugsTest.aStaleSaveInATableWithNoKeyIsAsked` and `soIsARowThatWasEnteredAgainAfterItsWrongDelete` are expected to fail.
-- **Not a bug.** The same check saw a delete undone in a partition that had since been detached. Without the delete, the row would have left with it.
+- **Fix.** Only inserts are undone in such a table, and the rest is refused. See [the rule](../doubts-in-attached-databases.md#tables-with-no-key).
+- **Test.** `CopiesTest.allElseIsRefused_andIsPutRightByHand`.
+- **Also.** The same check saw a delete undone in a partition that had since been detached. That is now [asked about](../upkeep-of-attached-databases.md).

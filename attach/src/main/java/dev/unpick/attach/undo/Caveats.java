@@ -22,7 +22,12 @@ record Caveats(Sql sql, Logs logs, Successors successors) {
   void raise(List<Synced.Step> steps) throws SQLException {
     var untold = new LinkedHashSet<String>();
     var notes = new ArrayList<String>();
+    long transaction = 0;
     for (Synced.Step step : steps) {
+      if (Undoer.unitOf(step) != transaction && !untold.isEmpty()) {
+        break; // The next one gets a try of its own.
+      }
+      transaction = Undoer.unitOf(step);
       for (String reason : reasonsAgainst(step)) {
         String about = "told/%s/%x/".formatted(step.effect(), Hashes.of(0, reason));
         // Attempts that Unpick repeats by itself belong to one operation. A person starts the next.

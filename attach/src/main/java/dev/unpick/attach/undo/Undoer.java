@@ -224,7 +224,7 @@ public final class Undoer {
     return true;
   }
 
-  private static long unitOf(Synced.Step step) {
+  static long unitOf(Synced.Step step) {
     return step.what().number() - step.what().part();
   }
 
