@@ -3,25 +3,18 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
-import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.model.view.ActionLabel;
 import dev.unpick.model.view.AffectedAction;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Page;
-import dev.unpick.model.view.QuestionItem;
-import dev.unpick.model.view.TimeRange;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -38,7 +31,6 @@ import java.util.stream.Collectors;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replays that make their calls in another order, or with others in between. */
@@ -264,129 +256,6 @@ final class CallOrderTest {
   }
 
   @Test
-  void aRulingOnAPlanFollowsItsCallWhenThePlanMovesThatAgain() {
-    closeWith("ab", "ba");
-    RepairView plan = unpick.plan("bot0");
-    Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
-    List<ActionLabel> listed =
-        Page.all(
-                paging ->
-                    operator.effects(
-                        plan.id(), new EffectFilter(null, null, null, null, false), paging))
-            .stream()
-            .map(AffectedAction::action)
-            .toList();
-    ActionId moved =
-        listed.stream()
-            .filter(each -> each.handler().equals("claim") && !each.id().position().isLive())
-            .findFirst()
-            .orElseThrow()
-            .id();
-    ActionId slot =
-        Page.all(paging -> operator.requests("clerk", TimeRange.ALL, paging)).stream()
-            .filter(
-                each ->
-                    each.action().handler().equals(Action.EDIT)
-                        && each.action().service().equals("hall"))
-            .findFirst()
-            .orElseThrow()
-            .action()
-            .id();
-    ObjectNode asBefore = Json.MAPPER.valueToTree(Map.of("fields", Map.of("bidders", "ba")));
-
-    for (Amendment next : List.of(Amendment.undo(moved), Amendment.replace(slot, asBefore))) {
-      operator.amend(unpick.author(), new AmendmentOrder(List.of(next), "a test", plan.id(), null));
-      unpick.settle();
-    }
-    unpick.apply(plan);
-
-    assertThat(unpick.get(claims, "vase")).isEqualTo("a");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"claim, false", "claim, true", "invoice, false", "invoice, true"})
-  void andItsNewCallWhenThatGetsAnotherPlace(String handler, boolean draftedFirst) {
-    closeWith("a", "", "b", "");
-    RepairView plan = unpick.plan("bot1");
-    Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
-    var all = new EffectFilter(null, null, null, null, false);
-    ActionId named =
-        Page.all(paging -> operator.effects(plan.id(), all, paging)).stream()
-            .map(AffectedAction::action)
-            .filter(each -> each.handler().equals(handler))
-            .findFirst()
-            .orElseThrow()
-            .id();
-    var undo = new AmendmentOrder(List.of(Amendment.undo(named)), "a test", plan.id(), null);
-
-    if (draftedFirst) {
-      unpick.revoke("bot0");
-      var verdicts = List.of(Ruling.Verdict.cancel(named));
-      unpick.order(new Control.Amend(unpick.author(), plan.id(), verdicts, false));
-    } else {
-      operator.amend(unpick.author(), undo);
-      unpick.revoke("bot0");
-    }
-    unpick.apply(plan);
-
-    assertThat(unpick.revised()).doesNotContainKey(named);
-    assertThat(unpick.get(claims, "vase")).isEqualTo(handler.equals("claim") ? "a" : "ab");
-    assertThat(stamps("b")).containsExactly("null");
-
-    operator.reopen(plan.id(), "a test");
-    unpick.settle();
-    assertThat(unpick.get(claims, "vase")).isEqualTo("ab");
-    assertThat(stamps("b")).doesNotContain("null");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {30, 40, 50, 60, 70, 80})
-  void alsoIfTheOrderComesWhileAJobGivesItThatPlace(int millis) {
-    closeWith("", "", "b", "");
-    ActionId slot = firstRequestOf("bot0");
-    RepairView plan = unpick.plan("bot1");
-    Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
-    var all = new EffectFilter(null, null, null, null, false);
-    List<Ruling.Verdict> undo =
-        Page.all(paging -> operator.effects(plan.id(), all, paging)).stream()
-            .map(AffectedAction::action)
-            .filter(each -> each.handler().equals("claim"))
-            .map(each -> new Ruling.Verdict(each.id(), Ruling.Choice.UNDO, "", 0))
-            .toList();
-    unpick
-        .cluster()
-        .setConditions(
-            new Conditions() {
-              @Override
-              public long backlogDelay(int group) {
-                return 30_000;
-              }
-
-              @Override
-              public long commitDelay(int group) {
-                return 10_000;
-              }
-            });
-
-    ObjectNode ahead = Json.MAPPER.valueToTree(Map.of("fields", Map.of("bidders", "a")));
-    var moves = List.of(Amendment.replace(slot, ahead));
-    operator.amend(unpick.author(), new AmendmentOrder(moves, "a test", plan.id(), null));
-    unpick.cluster().timeline().runFor(Duration.ofMillis(millis));
-    unpick.order(new Control.Decide(unpick.author(), plan.id(), undo));
-    unpick.apply(unpick.await(plan, RepairView.State.PLANNED));
-
-    assertThat(unpick.get(claims, "vase")).isEqualTo("a");
-  }
-
-  private ActionId firstRequestOf(String principal) {
-    Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
-    return Page.all(paging -> operator.requests(principal, TimeRange.ALL, paging))
-        .getFirst()
-        .action()
-        .id();
-  }
-
-  @Test
   void aCallStaysUndoneThoughItsCallerLosesThePlaceThatItGaveIt() {
     closeWith("a", "", "b", "");
     Group hall = unpick.cluster().partitionOf("hall", "vase");
@@ -446,7 +315,7 @@ final class CallOrderTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anOrderOnAPlanFollowsANewCallWhoseParentMoves(boolean back) {
+  void anOrderAboutANewCallIsGivenOnceThatIsPublished_andFollowsItWhenItsParentMoves(boolean back) {
     clerk.insert(desk, "vase", Map.of("claims", "", "barred", ""));
     unpick.as("strict").set(barred, "vase", "ab");
     clerk.insert(lot, "vase/0", Map.of("bidders", "ab"));
@@ -456,55 +325,31 @@ final class CallOrderTest {
       unpick.revoke("bot");
     }
     RepairView plan = unpick.plan("strict");
-    undoTheInvoicesOf(plan);
-
-    var _ = back ? unpick.reinstate("bot") : unpick.revoke("bot");
-    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
-    unpick.cluster().groups().forEach(Group::restart);
-    unpick.advance(Duration.ofSeconds(2));
-
-    assertThat(unpick.get(claims, "vase")).isEqualTo(back ? "ba" : "ab");
-    assertThat(stamps("ab")).containsOnly("null");
-    assertThat(unpick.finish(plan).questions()).isEmpty();
-
-    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), plan.id())));
-    assertThat(stamps("ab")).doesNotContain("null");
-  }
-
-  @Test
-  void anOrderWhoseNewCallIsNoLongerMadeHoldsItsRepair() {
-    closeWith("a", "");
-    RepairView plan = unpick.plan("bot0");
-    List<ActionId> named = undoTheInvoicesOf(plan);
-    assertThat(unpick.await(plan, RepairView.State.PLANNED).questions()).isEmpty();
-
-    unpick.revoke("clerk");
-    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
-    unpick.cluster().groups().forEach(Group::restart);
-    unpick.advance(Duration.ofSeconds(2));
-
-    Question missed =
-        unpick.await(plan, RepairView.State.NEEDS_APPROVAL).openQuestions().getFirst();
-    assertThat(unpick.listed(missed))
-        .extracting(QuestionItem::action)
-        .isNotEmpty()
-        .isEqualTo(named);
-    assertThatThrownBy(() -> unpick.apply(plan)).hasMessageContaining("Close that first");
-    assertThat(unpick.close(missed).state()).isEqualTo(RepairView.State.DONE);
-  }
-
-  private List<ActionId> undoTheInvoicesOf(RepairView plan) {
     Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
     var all = new EffectFilter(null, null, null, null, false);
-    List<ActionId> invoices =
+    List<Amendment> undos =
         Page.all(paging -> operator.effects(plan.id(), all, paging)).stream()
             .map(AffectedAction::action)
             .filter(each -> each.handler().equals("invoice"))
-            .map(ActionLabel::id)
+            .map(each -> Amendment.undo(each.id()))
             .toList();
-    List<Amendment> undos = invoices.stream().map(Amendment::undo).toList();
-    operator.amend(unpick.author(), new AmendmentOrder(undos, "a test", plan.id(), null));
-    return invoices;
+    assertThatThrownBy(
+            () ->
+                operator.amend(
+                    unpick.author(), new AmendmentOrder(undos, "a test", plan.id(), null)))
+        .hasMessageContaining("Apply the plan");
+
+    unpick.apply(plan);
+    RepairView undoing =
+        operator.amend(unpick.author(), new AmendmentOrder(undos, "a test", null, null));
+    var _ = back ? unpick.reinstate("bot") : unpick.revoke("bot");
+    unpick.apply(unpick.await(undoing, RepairView.State.PLANNED));
+
+    assertThat(unpick.get(claims, "vase")).isEqualTo(back ? "ba" : "ab");
+    assertThat(stamps("ab")).containsOnly("null");
+    assertThat(unpick.questions()).isEmpty();
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), undoing.id())));
+    assertThat(stamps("ab")).doesNotContain("null");
   }
 
   @Test

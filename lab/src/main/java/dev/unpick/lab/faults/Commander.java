@@ -9,6 +9,7 @@ import dev.unpick.client.wire.Orders;
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
@@ -224,6 +225,10 @@ final class Commander {
     List<Decision> open =
         inspector.decisions(new DecisionFilter(plan, group.id(), null), some).items().stream()
             .filter(decision -> !Contractors.owns(decision))
+            // A plan takes no answer about a call that only a replay makes.
+            .filter(
+                it ->
+                    plan == null || group.outside() || ActionId.parse(it.id()).position().isLive())
             .toList();
     if (!open.isEmpty()) {
       String seen = String.join(",", open.stream().map(Decision::seen).toList());

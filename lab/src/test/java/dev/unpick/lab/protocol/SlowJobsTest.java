@@ -2,17 +2,12 @@ package dev.unpick.lab.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.core.inspect.Viewer;
-import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.model.view.EffectFilter;
-import dev.unpick.model.view.Paging;
 import dev.unpick.testkit.Conditions;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -82,41 +77,6 @@ final class SlowJobsTest extends ThreeDepots {
 
     assertThat(unpick.get(north.copy, "a")).isEqualTo(1);
     assertThat(unpick.get(north.copy, "b")).isEqualTo(2);
-  }
-
-  /** Each repetition gives the order during a later one of the callee's jobs. */
-  @RepeatedTest(4)
-  void anOrderReachesANewCallThatIsBeingDrafted(RepetitionInfo repetition) {
-    bot.set(north.value, "a", 0L);
-    ann.call(north.nudge, via(south));
-    RepairView first = unpick.plan("bot");
-    var listed = new EffectFilter("south", null, null, null, false, false);
-    ActionId call =
-        cluster
-            .inspector(Viewer.operator("olga"))
-            .effects(first.id(), listed, Paging.first(1))
-            .items()
-            .getFirst()
-            .action()
-            .id();
-    unpick.discard(first);
-
-    var slow = new AtomicBoolean(true);
-    cluster.setConditions(
-        new Conditions() {
-          @Override
-          public long jobDelay(int group) {
-            return slow.get() && group == group(south).number() ? 1_000_000 : 50;
-          }
-        });
-    RepairView plan = startPlanning();
-    pass(1000L * repetition.getCurrentRepetition() - 500);
-    slow.set(false);
-    unpick.order(
-        new Control.Amend(unpick.author(), plan.id(), List.of(Ruling.Verdict.cancel(call)), false));
-    unpick.finish(approve(plan));
-
-    assertThat(unpick.get(south.value, "a")).isEqualTo(1);
   }
 
   private RepairView startPlanning() {

@@ -88,6 +88,8 @@ final class Cascade {
     answer.items().stream()
         .filter(open -> open.clock() <= lastClock && !spared.contains(open.id()))
         .map(Query.Open::undoneTogether)
+        // A call that only this draft makes can take no order.
+        .filter(ids -> ids.stream().allMatch(id -> ActionId.parse(id).position().isLive()))
         .forEach(
             ids -> {
               if (found.size() + ids.size() <= room) {

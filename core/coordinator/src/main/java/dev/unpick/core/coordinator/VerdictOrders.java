@@ -34,6 +34,9 @@ final class VerdictOrders {
     command.verdicts().forEach(this::check);
     String cascade = command.cascade() == null ? null : checked(command.cascade());
     Repair repair = command.plan() == null ? null : planOrThrow(command.plan());
+    if (repair != null) {
+      requireLive(command.verdicts());
+    }
     Control.Basis basis = command.basis();
     if (basis != null) {
       answers.requireUnanswered(command, basis);
@@ -94,6 +97,10 @@ final class VerdictOrders {
       plan = repairStore.create(marker, "amend", author, now);
     } else {
       plan = planOrThrow(command.plan());
+      // The later pages of a plan's first order were written before it had a draft.
+      if (!plan.incomplete || plan.orders.size() > 1) {
+        requireLive(page);
+      }
       require(
           plan.amendedActions() + page.size() <= AmendmentOrder.MAX_PER_REPAIR,
           Problem.CONFLICT,
@@ -129,6 +136,17 @@ final class VerdictOrders {
         Problem.CONFLICT,
         "Plan %d awaits the rest of %s's amendments. Wait for those, or discard it"
             .formatted(plan.id, sender));
+  }
+
+  /** A call that only a draft makes may vanish, and then has nowhere to keep its order. */
+  private static void requireLive(List<Ruling.Verdict> verdicts) {
+    for (Ruling.Verdict verdict : verdicts) {
+      require(
+          verdict.action().position().isLive(),
+          Problem.CONFLICT,
+          "Only a replay makes the call %s, so an order about it cannot join a plan. Apply the plan, with --limit 0 to withhold its outside effects, and give the order then"
+              .formatted(verdict.action()));
+    }
   }
 
   private Repair planOrThrow(long id) {

@@ -165,7 +165,7 @@ final class Findings {
             call.wasSentLive() ? scouting.hopsTo(parent.position()) + 1 : parent.depthOfCalls(),
             parts.calls().lastPacketTo(target),
             parent.isPosted(),
-            Ancestry.of(call, parent, amended.places())));
+            Ancestry.of(call, parent)));
     tallies.countMessage(target);
   }
 

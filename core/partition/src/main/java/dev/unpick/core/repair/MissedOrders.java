@@ -57,14 +57,14 @@ final class MissedOrders {
           && mayMissUnseen(order.verdict())
           && history.get(position) == null) {
         watching.set(true);
-        watchAt(position, List.of(order));
+        watchAt(position, order);
       }
     }
   }
 
-  private void watchAt(Position position, List<VerdictLog.Entry> orders) {
+  private void watchAt(Position position, VerdictLog.Entry order) {
     var all = new LinkedHashSet<>(ordersAbout(position));
-    if (all.addAll(orders)) {
+    if (all.add(order)) {
       watched.put(position.name(), new VerdictLog(List.copyOf(all)));
     }
     review(position, drafts.action(position) != null);
@@ -83,7 +83,6 @@ final class MissedOrders {
     review(position, action != null);
     if (action != null) {
       history.placesOf(action.home().position()).forEach(place -> review(place, true));
-      action.aliases().forEach(alias -> watchAt(position, ordersAbout(alias)));
     }
   }
 

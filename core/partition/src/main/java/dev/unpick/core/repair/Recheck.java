@@ -191,11 +191,8 @@ final class Recheck {
       run.calls().stream().filter(wanted).forEach(call -> former.add(call.withInput("")));
     }
     standing.forEach(call -> former.remove(call.withInput("")));
-    List<Position> places = parts.history().placesOf(parent.action().home().position());
-    former.forEach(
-        call -> findings.amend(new Finding.Amended(parent.action(), places, call, true)));
-    standing.forEach(
-        call -> findings.amend(new Finding.Amended(parent.action(), places, call, false)));
+    former.forEach(call -> findings.amend(new Finding.Amended(parent.action(), call, true)));
+    standing.forEach(call -> findings.amend(new Finding.Amended(parent.action(), call, false)));
   }
 
   private static List<Run> runsOf(Revised revised) {

@@ -216,7 +216,7 @@ final class ChangePropagation {
   }
 
   /** Amends the calls that an action makes otherwise than it did. */
-  void calls(Action action, List<Position> places, Run before, Run after) {
+  void calls(Action action, Run before, Run after) {
     // A call that moves is withdrawn from its old place, and made again in the new one.
     Differences.forEach(
         before.calls(),
@@ -225,10 +225,7 @@ final class ChangePropagation {
         (old, call) ->
             findings.add(
                 new Finding.Amended(
-                    action,
-                    places,
-                    Objects.requireNonNull(call == null ? old : call),
-                    call == null)));
+                    action, Objects.requireNonNull(call == null ? old : call), call == null)));
   }
 
   /** Tells of another answer. A reader may have asked for it before an overtaker changed it. */

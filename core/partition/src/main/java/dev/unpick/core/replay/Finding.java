@@ -35,9 +35,8 @@ public sealed interface Finding {
   /** A plan would move a counter in this way. */
   record WouldMove(long epoch, MovedCounter counter) implements Finding {}
 
-  /** An action, which has had some places, makes a call differently, newly, or no more. */
-  record Amended(Action parent, List<Position> places, Call call, boolean withdrawn)
-      implements Finding {}
+  /** An action makes a call differently, newly, or no more. */
+  record Amended(Action parent, Call call, boolean withdrawn) implements Finding {}
 
   /** For the readers of its table. If it has no end, the job saw no later set. */
   record Changed(Message.Notice notice) implements Finding {}

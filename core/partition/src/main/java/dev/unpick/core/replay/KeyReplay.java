@@ -230,10 +230,10 @@ public final class KeyReplay {
         int calls = before.calls().size() + run.calls().size();
         bench.spend(before.outputChars() + run.outputChars() + (long) CALL_BYTES * calls);
       }
-      spread.calls(action, whole.positions(), before, run);
+      spread.calls(action, before, run);
       if (guessed) {
         // Its calls have other ancestries than they were told.
-        spread.calls(action, whole.positions(), Run.CANCELLED, run);
+        spread.calls(action, Run.CANCELLED, run);
       }
       spread.answer(stored, was, revision, visit.rebased());
       spread.orders(stored, revision);

@@ -305,7 +305,7 @@ public final class Scout {
                 action.wallMicros(),
                 action.depthOfCalls(),
                 action.isPosted(),
-                Ancestry.of(call, action, List.of()),
+                Ancestry.of(call, action),
                 scoutState.predecessor(step.partition(), action.position(), target, call));
         scoutState.add(
             new Signal.Step(
