@@ -27,17 +27,11 @@ final class ApprovalsCoverWhatWasRead implements Checker {
     return given.computeIfAbsent(repair, _ -> new ArrayList<>());
   }
 
-  void check(long repair, int sale, Optional<Payment> right, int needed) {
-    long readers =
-        of(repair).stream()
-            .filter(it -> sale > it.reading.sales || right.equals(it.reading.changes.get(sale)))
-            .map(Approval::operator)
-            .distinct()
-            .count();
-    require(
-        readers >= needed,
-        () ->
-            "%d of %d have read that repair %d makes sale %d pay %s"
-                .formatted(readers, needed, repair, sale, right));
+  long readers(long repair, int sale, Optional<Payment> right) {
+    return of(repair).stream()
+        .filter(it -> sale > it.reading.sales || right.equals(it.reading.changes.get(sale)))
+        .map(Approval::operator)
+        .distinct()
+        .count();
   }
 }

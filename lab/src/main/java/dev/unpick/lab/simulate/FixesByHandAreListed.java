@@ -37,12 +37,14 @@ import org.jspecify.annotations.Nullable;
  * unless an earlier repair has listed it.
  */
 final class FixesByHandAreListed implements Checker {
+  private record Add(ActionId action, RowRef row) {}
+
   /** A counter as far as its history has been read. */
   private static final class Counter {
     long before;
     long after;
 
-    final List<ActionId> suspects = new ArrayList<>();
+    final List<Add> suspects = new ArrayList<>();
   }
 
   private final Application application;
@@ -50,7 +52,7 @@ final class FixesByHandAreListed implements Checker {
   private final Inspector inspector;
   private final Replicas replicas;
   private final Repairs repairs;
-  private final Map<Question.Key, Set<ActionId>> due = new LinkedHashMap<>();
+  private final Map<Question.Key, Set<Add>> due = new LinkedHashMap<>();
 
   FixesByHandAreListed(
       Application application,
@@ -135,7 +137,8 @@ final class FixesByHandAreListed implements Checker {
           && !(doubt != null
               && doubt.cause() == Doubt.Cause.CITED_READ_CHANGED
               && cites(action.action(), partition, after.row()))) {
-        counter.suspects.add(new ActionId(partition, action.action().position()));
+        counter.suspects.add(
+            new Add(new ActionId(partition, action.action().position()), after.row()));
       }
     }
     counter.before = applied(before, counter.before);
@@ -162,14 +165,14 @@ final class FixesByHandAreListed implements Checker {
   }
 
   /** A later repair has taken away the row that it had joined, so it adds to nothing. */
-  private boolean insertsAgain(ActionId add) {
+  private boolean insertsAgain(Add add, long listedBy) {
     Revised action =
-        new Archive(replicas.stores().get(add.partition() - 1)).revised(add.position());
+        new Archive(replicas.stores().get(add.action.partition() - 1))
+            .revised(add.action.position());
     return action != null
-        && action.action().run().writes().stream()
-            .filter(first -> first.isWholeRow() && applied(first, 0) != 0)
-            .flatMap(first -> Stream.ofNullable(action.current().write(first.row())))
-            .anyMatch(Write::isWholeRow);
+        && action.standing().repair() != listedBy
+        && Stream.of(action.action().run(), action.current())
+            .allMatch(run -> run.write(add.row) instanceof Write write && write.isWholeRow());
   }
 
   @Override
@@ -195,7 +198,10 @@ final class FixesByHandAreListed implements Checker {
             }
           }
           adds.removeIf(
-              add -> shown.contains(add) || add.position().clock() < oldest || insertsAgain(add));
+              add ->
+                  shown.contains(add.action)
+                      || add.action.position().clock() < oldest
+                      || insertsAgain(add, key.repair()));
           require(
               adds.isEmpty() || repair.state() == RepairView.State.STOPPED,
               () -> key + " does not list " + adds + repairs);

@@ -1,17 +1,21 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.outbox.EffectView;
+import dev.unpick.core.outbox.EffectViews;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Batch;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,16 @@ final class LimitsHold implements Checker {
   private final Map<Long, Long> mostNeeded = new TreeMap<>();
   private final Map<Long, @Nullable Long> approved = new HashMap<>();
 
+  /** By repair, the compensations of earlier ones that had yet to go out when it got its turn. */
+  private final Map<Long, Set<Listing>> owed = new HashMap<>();
+
+  /** By repair, its compensations that went out as one of those, and on that one's approval. */
+  private final Map<Long, Set<EffectId>> owedAlready = new HashMap<>();
+
+  private boolean isWatched;
+
+  private record Listing(long repair, EffectId effect) {}
+
   LimitsHold(MemoryCluster cluster, Replicas replicas, Repairs repairs, Losses losses) {
     this.replicas = replicas;
     this.losses = losses;
@@ -36,6 +50,7 @@ final class LimitsHold implements Checker {
   @Override
   public void committed(int partition, Batch batch) {
     for (RepairView repair : repairs.views()) {
+      followOwed(repair, partition);
       if (repair.needed() != null) {
         mostNeeded.merge(repair.id(), repair.total().outside(), Math::max);
       }
@@ -52,10 +67,11 @@ final class LimitsHold implements Checker {
         long compensated =
             cluster.partitions().stream().mapToLong(each -> compensated(each, repair)).sum();
         require(
-            compensated <= limit || compensated - owedAlready(repair) <= limit,
+            compensated - owedAlready.getOrDefault(repair.id(), Set.of()).size() <= limit,
             () -> compensated + " are compensated in " + repair);
       }
     }
+    isWatched = true;
   }
 
   /** After a loss, history lacks some of what was rightly counted. */
@@ -74,33 +90,56 @@ final class LimitsHold implements Checker {
         });
   }
 
-  /** The compensations that an earlier repair had asked for too, and that its approval covers. */
-  private long owedAlready(RepairView repair) {
-    long count = 0;
-    for (Group partition : cluster.partitions()) {
-      var views = Outbox.reading(partition.store(), cluster.catalog(), partition.number()).views();
-      for (EffectView own : views.listed(repair.id(), null, Integer.MAX_VALUE)) {
-        boolean isOwed =
-            repairs.views().stream()
-                .filter(it -> it.order() < repair.order())
-                .flatMap(it -> Stream.ofNullable(views.find(it.id(), own.id())))
-                .anyMatch(
-                    it ->
-                        it.status() == Status.COMPENSATED
-                            && Objects.equals(it.sent(), own.sent())
-                            && Objects.equals(it.right(), own.right()));
-        count += isOwed && own.status() == Status.COMPENSATED ? 1 : 0;
+  /** One step settles both listings, so they must become compensated in the same commit. */
+  private void followOwed(RepairView repair, int partition) {
+    if (repair.order() == 0) {
+      owed.remove(repair.id());
+      return;
+    }
+    Set<Listing> open = owed.computeIfAbsent(repair.id(), _ -> owedBefore(repair));
+    for (Listing each : List.copyOf(open)) {
+      if (isWatched && each.effect.action().partition() != partition) {
+        continue;
+      }
+      EffectViews views = viewsOf(each.effect.action().partition());
+      EffectView earlier = views.find(each.repair, each.effect);
+      EffectView own = views.find(repair.id(), each.effect);
+      if (earlier == null || (own == null && repair.settled())) {
+        open.remove(each);
+      } else if (earlier.status() == Status.COMPENSATED) {
+        open.remove(each);
+        if (own != null
+            && own.status() == Status.COMPENSATED
+            && Objects.equals(earlier.sent(), own.sent())
+            && Objects.equals(earlier.right(), own.right())) {
+          owedAlready.computeIfAbsent(repair.id(), _ -> new HashSet<>()).add(each.effect);
+        }
       }
     }
-    return count;
+  }
+
+  /** After a loss it begins to watch anew, and has not seen what went out before. */
+  private Set<Listing> owedBefore(RepairView repair) {
+    var found = new HashSet<Listing>();
+    for (Group partition : cluster.partitions()) {
+      EffectViews views = viewsOf(partition.number());
+      for (RepairView earlier : repairs.views()) {
+        if (earlier.order() != 0 && earlier.order() < repair.order()) {
+          views.listed(earlier.id(), null, Integer.MAX_VALUE).stream()
+              .filter(it -> !isWatched || it.status() != Status.COMPENSATED)
+              .forEach(it -> found.add(new Listing(earlier.id(), it.id())));
+        }
+      }
+    }
+    return found;
+  }
+
+  private EffectViews viewsOf(int partition) {
+    return Outbox.reading(cluster.group(partition).store(), cluster.catalog(), partition).views();
   }
 
   private long compensated(Group partition, RepairView repair) {
-    return Outbox.reading(partition.store(), cluster.catalog(), partition.number())
-        .views()
-        .counts(repair.id())
-        .values()
-        .stream()
+    return viewsOf(partition.number()).counts(repair.id()).values().stream()
         .mapToLong(statuses -> statuses.getOrDefault(Status.COMPENSATED, 0L))
         .sum();
   }

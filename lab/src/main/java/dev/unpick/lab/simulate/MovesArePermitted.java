@@ -5,7 +5,6 @@ import dev.unpick.model.api.ApprovalPolicy;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -110,27 +109,30 @@ final class MovesArePermitted implements Checker {
   /** Returns those whose approvals can cover what has moved. There must be one. */
   private List<Move> charge(int sale, List<Move> askers, List<Payment> moved) {
     var allowed = new LinkedHashSet<Spending>();
-    var payers = new LinkedHashMap<Move, Integer>();
+    var payers = new LinkedHashSet<Move>();
+    boolean isWithinLimits = false;
     for (Move asker : askers) {
       for (Spending before : spendings) {
         Spending after = before.plus(asker.repair, moved);
         Map<String, BigDecimal> sums = after.of(asker.repair);
         int needed = asker.repair == 0 ? 0 : approversNeeded(sums);
         if (approversAllowing(asker.repair, sums) >= needed) {
-          allowed.add(after);
-          payers.merge(asker, needed, Math::min);
+          isWithinLimits = true;
+          if (!asker.isPlanned || approvals.readers(asker.repair, sale, asker.to) >= needed) {
+            allowed.add(after);
+            payers.add(asker);
+          }
         }
       }
     }
     require(
-        !allowed.isEmpty(),
+        isWithinLimits,
         () -> "Too few have allowed %s for %s, after %s".formatted(moved, askers, spendings));
+    approvals.require(
+        !allowed.isEmpty(),
+        () -> "Too few have read what sale %d is to pay: %s".formatted(sale, askers));
     spendings = allowed;
-    Move last = payers.lastEntry().getKey();
-    if (last.isPlanned) {
-      approvals.check(last.repair, sale, last.to, payers.lastEntry().getValue());
-    }
-    return List.copyOf(payers.keySet());
+    return List.copyOf(payers);
   }
 
   private int approversNeeded(Map<String, BigDecimal> sums) {
