@@ -1,8 +1,12 @@
 # K115: A repair leaves gaps in serial numbers
 
-Found in a reading of the manual and the journal, by a model. **Open.** [K27](K27-deleted-rows-and-serial-gaps.md#the-gap-in-serial-numbers) has the cause, and a fix that was built and made it worse.
+Found in a reading of the manual and the journal, by a model. **A limit, in the manual.** [K27](K27-deleted-rows-and-serial-gaps.md#the-gap-in-serial-numbers) has the cause, and a fix that was built and made it worse.
 
-**Why no fix is whole.** A draft holds the next number, and whether it needs one depends on work that is yet to be replayed. A live action now asks for a number.
+**Why gaps cannot be ruled out.** Let a sequence have issued 1 to the agent's invoice, and 2 to a sound one that shares nothing with it. The agent is revoked, so 1 goes.
+The numbers in use are dense again only if the sound invoice becomes 1, or the next invoice gets 1. The first changes an action outside the closure, which the second promise forbids. The second issues 1 twice: the undone invoice has been seen, perhaps by a customer.
+So no repair keeps numbers both dense and unique, and a program that works after a repair cannot rely on density. A gap from a passing draft is then no new kind of state.
+
+**Why even that gap has no whole fix.** A draft holds the next number, and whether it needs one depends on work that is yet to be replayed. A live action now asks for a number.
 
 | It gets | Then |
 |---|---|
