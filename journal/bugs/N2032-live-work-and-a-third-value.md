@@ -28,8 +28,8 @@ We found one more way past either seal by reading: a call for which an amendment
 
 **Cost.** Writes to held cells wait for a few round trips at each seal. Held keys are looked at twice more for each. A partition that goes down under such a seal finishes its part first when it is back.
 
-**What no design removes.** After the switch, a write may rely on a held cell, and its replay may write a field that has switched. Take a discount that is given unless the bank has put the order on hold.
+**What we took for impossible.** It is now [fixed by refusing that write](../guarding-a-switch.md). After the switch, a write may rely on a held cell, and its replay may write a field that has switched. Take a discount that is given unless the bank has put the order on hold.
 The shop has the same bytes whether or not the bank's replay lifts that hold, and cannot know beforehand whether the request will come. So it could only publish no price, or refuse every such write for the whole outage.
 Each breaks a promise. The price that it shows was right until that request, which is new damage like any during a repair.
 
-**Tests.** `OutageSealTest`, of which four cases of six failed before. It replaces `norIsAThirdValueSeenInAnOutage`, and also demands the final value during the outage. `OutageSealTest.norDoesALaterWriteThatReliesOnAHeldValueChangeWhatHasSwitched` is expected to fail.
+**Tests.** `OutageSealTest`, of which four cases of six failed before. It replaces `norIsAThirdValueSeenInAnOutage`, and also demands the final value during the outage.

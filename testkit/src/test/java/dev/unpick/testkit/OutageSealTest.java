@@ -28,7 +28,6 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.testkit.CrmAndSales.In;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +36,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In an outage too, a balance goes from its recorded value straight to its final one. */
 final class OutageSealTest {
@@ -139,8 +139,9 @@ final class OutageSealTest {
   }
 
   /** Only the bank knows that the order should not be on hold, and that the discount applies. */
-  @Test
-  void norDoesALaterWriteThatReliesOnAHeldValueChangeWhatHasSwitched() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteThatReliesOnAHeldValueWaitsIfItCouldChangeWhatHasSwitched(boolean newLeaders) {
     var shop =
         TestCluster.of(
             new Catalog().add(shop(), 1).add(bank().build(), 1).add(post(), 1),
@@ -155,13 +156,17 @@ final class OutageSealTest {
     RepairView repair = shop.startRevoking("bot");
     shop.cluster().timeline().runFor(Duration.ofSeconds(3));
     shop.settleAfterEachWrite(false);
-    ann.call(DISCOUNT, new ShopAndBank.In("a", 7));
-    long meanwhile = shop.get(PRICE, "a/1");
-
+    assertThat(shop.get(PRICE, "a/1")).isEqualTo(10);
+    if (newLeaders) {
+      shop.cluster().groups().subList(0, 2).forEach(Group::restart);
+      shop.cluster().timeline().runFor(Duration.ofSeconds(2));
+    }
+    CrmAndSales.assertWaits(() -> ann.call(DISCOUNT, new ShopAndBank.In("a", 7)));
+    ann.set(PRICE, "a/1", 12L);
     shop.cluster().group(2).start();
     shop.finish(repair);
+    ann.call(DISCOUNT, new ShopAndBank.In("a", 7));
 
     assertThat(shop.get(PRICE, "a/1")).isEqualTo(7);
-    KnownBug.stillBreaks(() -> assertThat(meanwhile).isIn(99L, 7L));
   }
 }

@@ -1,24 +1,29 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * Once an outage is the only fault left, the repair that is being applied soon publishes all that
- * the absent cannot {@link Reach reach}, and no fence lasts.
+ * the absent cannot {@link Reach reach}, and no fence lasts. Only a write that could spoil what has
+ * switched waits.
  */
 final class OutagesHoldUpLittle implements Checker {
   /** What "soon" means. */
@@ -88,9 +93,29 @@ final class OutagesHoldUpLittle implements Checker {
         && exchange.reply() instanceof Reply.Refused refusal
         && refusal.problem() == Problem.UNDER_REPAIR) {
       require(
-          refusals.merge(invoke, 1, Integer::sum) < MOST_REFUSALS,
+          refusals.merge(invoke, 1, Integer::sum) != MOST_REFUSALS
+              || couldSpoilASwitch(exchange.partition(), invoke),
           () -> "A fence lasts while " + absent + " is away: " + exchange + repairs);
     }
+  }
+
+  /** It relies on the absent, and its key has switched, or it may call one that has. */
+  private boolean couldSpoilASwitch(int partition, Command.Invoke invoke) {
+    Deployment service = application.catalog().ofPartition(partition);
+    Reach reach = Reach.follow(absent, application, replicas.stores());
+    String key = Json.read(invoke.input(), Blueprint.Job.class).key();
+    return reach.changesReadsOf(service, invoke.handler())
+        && repairs.publishing().stream()
+            .flatMap(it -> revisedBy(it).stream())
+            .anyMatch(
+                it ->
+                    reach.mayCall(service, invoke.handler())
+                        || (it.partition() == partition && keyOf(it).equals(key)));
+  }
+
+  private String keyOf(ActionId revised) {
+    Store store = replicas.stores().get(revised.partition() - 1);
+    return Objects.requireNonNull(new Archive(store).revised(revised.position())).action().key();
   }
 
   @Override

@@ -68,6 +68,24 @@ final class Reach {
   /** The stores are those of partition 1 and on. */
   static Set<ActionId> of(
       Set<String> absent, Application application, List<? extends Store> stores) {
+    Reach reach = follow(absent, application, stores);
+    var held = new HashSet<ActionId>();
+    reach.keys.values().forEach(actions -> reach.followWithinKey(actions, held));
+    return held;
+  }
+
+  /** Whether a handler reads anything that the absent services could change. */
+  boolean changesReadsOf(Deployment service, String handler) {
+    Code code = code(service, handler);
+    return !Collections.disjoint(code.own, reachedFields)
+        || !Collections.disjoint(code.remote, reachedFields);
+  }
+
+  boolean mayCall(Deployment service, String handler) {
+    return !code(service, handler).calls.isEmpty();
+  }
+
+  static Reach follow(Set<String> absent, Application application, List<? extends Store> stores) {
     var reach = new Reach(application.catalog(), absent);
     for (Catalog release : application.releases()) {
       for (Deployment service : release.services()) {
@@ -80,9 +98,7 @@ final class Reach {
       }
     }
     reach.followBetweenKeys();
-    var held = new HashSet<ActionId>();
-    reach.keys.values().forEach(actions -> reach.followWithinKey(actions, held));
-    return held;
+    return reach;
   }
 
   private Code code(Deployment service, String handler) {

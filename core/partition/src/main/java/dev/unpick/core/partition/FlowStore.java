@@ -30,6 +30,7 @@ public final class FlowStore {
 
   // Each is worked out when it is asked for.
   private @Nullable Period merged;
+  private @Nullable Flows active;
   private @Nullable Callees callees;
 
   /** What holds for the actions from a clock value on. */
@@ -67,6 +68,7 @@ public final class FlowStore {
     var all = new ArrayList<>(periods.get());
     all.add(next);
     periods.set(all);
+    active = null;
     merged = null;
     callees = null;
   }
@@ -94,6 +96,7 @@ public final class FlowStore {
   private void save() {
     if (learned.takeGrowth()) {
       stored.set(learned.flows());
+      active = null;
       merged = null;
     }
   }
@@ -111,6 +114,14 @@ public final class FlowStore {
       merged = new Period(clock, all);
     }
     return merged.declared;
+  }
+
+  /** Those of the actions that run now. */
+  public Flows active() {
+    if (active == null) {
+      active = learned.flows().plus(periods.get().getLast().declared);
+    }
+    return active;
   }
 
   /** What any of its actions may call, those of a release that is about to be activated too. */

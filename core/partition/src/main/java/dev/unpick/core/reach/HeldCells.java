@@ -41,6 +41,15 @@ public final class HeldCells {
     cells.merge(row, more, (one, other) -> one | other);
   }
 
+  /** The fields of which any cell is held. */
+  public Fields fields() {
+    Fields all = fields;
+    for (var row : rows.entrySet()) {
+      all = all.plus(row.getKey().table(), row.getValue());
+    }
+    return all;
+  }
+
   /** Whether any of some cells could change before a position, up to which all has been taken. */
   public boolean holds(RowRef row, long cells, Position position) {
     return exposure.floor.isBefore(position)

@@ -28,6 +28,20 @@ public final class LearnedReads {
     flows = known;
   }
 
+  /** What one live run has read but for citations, with all that its action may write and call. */
+  public static Flow of(Catalog catalog, Action action, Run run, Flow declared) {
+    Fields writes = declared.writes();
+    if (action.handler().equals(Action.EDIT)) {
+      for (Write write : run.writes()) {
+        writes = writes.plus(write.row().table(), write.setMask() | write.adds());
+      }
+    }
+    var outputs = new Flow(Fields.NONE, Map.of(), writes, declared.calls());
+    var learned = new LearnedReads(catalog, new Flows(Map.of(action.handler(), outputs)));
+    learned.add(action.handler(), run.reads(), false);
+    return learned.flows.of(action.handler());
+  }
+
   public Flows flows() {
     return flows;
   }

@@ -39,6 +39,9 @@ final class LiveGuard {
   /** The lanes with amendments whose calls have had to wait for a seal. */
   private final Set<Delivery.Lane> sealedLanes = new HashSet<>();
 
+  /** Their amendments stay final, though the calls may have to wait for another seal. */
+  private final Set<Position> finalCalls = new HashSet<>();
+
   LiveGuard(
       RepairAttempt attempt,
       long number,
@@ -147,7 +150,8 @@ final class LiveGuard {
       // The frontier may already have passed this partition's clock.
       return taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR;
     }
-    boolean sealed = sealsLaneOf(action) || meetsSeal(taint);
+    boolean sealed =
+        sealsLaneOf(action) || meetsSeal(taint) || couldSpoilASwitch(action, run, taint);
     boolean waits =
         attempt
                 .fence()
@@ -170,8 +174,10 @@ final class LiveGuard {
    * service runs as it was sent, so that the repair lists what it changes.
    */
   boolean isFinal(Delivery.Lane lane, Message.CallChange amendment) {
-    return attempt.isFinal(amendment.position())
-        || (sealedLanes.contains(lane) && publisher.partial().isFinal(amendment));
+    if (sealedLanes.contains(lane) && publisher.partial().isFinal(amendment)) {
+      finalCalls.add(amendment.position());
+    }
+    return attempt.isFinal(amendment.position()) || finalCalls.contains(amendment.position());
   }
 
   private boolean meetsSeal(Taint taint) {
@@ -182,6 +188,28 @@ final class LiveGuard {
             || taint.meetsSourcesSeal()
             || taint.misreadElsewhere().stream()
                 .anyMatch(it -> !it.cited() && partial.cameAfter(it.point())));
+  }
+
+  /** Once all drafts are final, the seal covers what is left. A refused request stays refused. */
+  private boolean couldSpoilASwitch(Action action, Run run, Taint taint) {
+    PartialSeal seal = publisher.partial().seal();
+    SwitchGuard guard = publisher.partial().guard();
+    if (!(seal.holds() || guard.isOn())
+        || attempt.fence().seal().isFinal()
+        || (action.origin() instanceof Origin.Request && !run.isDone())) {
+      return false;
+    }
+    OpenKey key = seal.holds() ? keys.find(action.key()) : null;
+    boolean aboutToSwitch = key != null && key.status != null && seal.covers(key);
+    boolean stops =
+        (seal.covers(null) && guard.waitsForClearance(action, run, aboutToSwitch))
+            || guard.couldSpoil(action, run, taint.hasMisread(), aboutToSwitch);
+    if (stops && aboutToSwitch) {
+      publisher.hurry(key);
+    } else if (stops) {
+      publisher.partial().stopped(action, run);
+    }
+    return stops;
   }
 
   /** A call for which an amendment waits can make work, though it reads nothing wrong. */
@@ -209,6 +237,9 @@ final class LiveGuard {
   void ran(Action action, @Nullable Taint taint) {
     if (taint != null) {
       taint.join(action, queue);
+    }
+    if (publisher.partial().guard().isOn()) {
+      publisher.partial().guard().ran(action, taint != null && taint.hasMisread());
     }
     if (publisher.hasPublished() || !attempt.isApplying()) {
       handFixes.ran(action);

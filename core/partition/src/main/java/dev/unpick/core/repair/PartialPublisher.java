@@ -6,6 +6,8 @@ import dev.unpick.core.reach.Exposure;
 import dev.unpick.core.repair.PartialSwitchJobs.Outcome;
 import dev.unpick.core.replay.Message;
 import dev.unpick.model.Position;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Run;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * During an outage, switches the keys and the parts of keys that no absent partition can change.
- * Only its seal is stored: a new leader, like a new round, looks at every key again.
+ * Only its seal and its guard are stored: a new leader, like a new round, looks at every key again.
  */
 final class PartialPublisher {
   private static final int ITEMS_PER_SLICE_STEP = 16;
@@ -29,6 +31,7 @@ final class PartialPublisher {
   private final Publisher publisher;
   private final PartialSwitchJobs switches;
   private final PartialSeal seal;
+  private final SwitchGuard guard;
 
   /** The keys that the seal may still wait for. */
   private final SequencedSet<OpenKey> awaited = new LinkedHashSet<>();
@@ -54,6 +57,11 @@ final class PartialPublisher {
     this.publisher = publisher;
     switches = new PartialSwitchJobs(parts.history(), keys, queue, publisher);
     seal = new PartialSeal(parts.staging(), epoch);
+    guard = new SwitchGuard(parts, epoch);
+  }
+
+  SwitchGuard guard() {
+    return guard;
   }
 
   PartialSeal seal() {
@@ -68,6 +76,7 @@ final class PartialPublisher {
     boolean same = outage == null ? next == null : next != null && next.round() == outage.round();
     outage = next;
     seal.follow(next);
+    guard.follow(next);
     if (!same) {
       enter(Outage.Stage.UNDECIDED);
     }
@@ -112,6 +121,18 @@ final class PartialPublisher {
   /** Release 0.5.0 did not learn all that its drafts wait for. */
   private boolean knowsItsReads() {
     return contexts.trustsReads() && queue.used().isWhole();
+  }
+
+  /** The guard has turned a live action away. */
+  void stopped(Action action, Run run) {
+    if (outage != null
+        && !outage.sealed()
+        && stage == Outage.Stage.UNDECIDED
+        && guard.isOn()
+        && guard.needsAnotherSeal(action, run, outage)) {
+      parts.flows().ran(action.with(run));
+      enter(Outage.Stage.WANTS_SEAL);
+    }
   }
 
   /** Gives a key the next turn under the seal, since a live action waits for that. */

@@ -86,6 +86,9 @@ record PartialSwitchJobs(History history, OpenKeys keys, RepairQueue queue, Publ
   }
 
   private Outcome switchAll(OpenKey key, PartialSwitch found, Setting setting, long now) {
+    if (found.isWhole() || found.segment() != null) {
+      publisher.partial().guard().hold(key.name, found.heldFields());
+    }
     if (found.isWhole()) {
       return switchWhole(key);
     }

@@ -343,6 +343,9 @@ final class Publisher {
       parts.rows().remember(row);
     }
     fence.switched(row, patch.changed(), last);
+    if (!fence.seal().isFinal()) {
+      partial.guard().switched(row, patch.changed());
+    }
   }
 
   private final class PublishJob implements Jobs.Job {

@@ -93,6 +93,11 @@ final class Taint {
     return !misreadElsewhere.isEmpty() || key != null;
   }
 
+  /** Whether a replay could run otherwise. One that only has a changed citation keeps its run. */
+  boolean hasMisread() {
+    return misreadHere || misreadElsewhere.stream().anyMatch(it -> !it.cited());
+  }
+
   /** Its look-ups and citations of wrong cells. */
   List<Reads.Remote> misreadElsewhere() {
     return misreadElsewhere;

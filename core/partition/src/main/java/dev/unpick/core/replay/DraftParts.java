@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.flow.Fields;
 import dev.unpick.core.reach.Exposure;
 import dev.unpick.core.reach.HeldCells;
 import dev.unpick.model.Cells;
@@ -32,6 +33,7 @@ final class DraftParts {
   private final Set<Position> held = new HashSet<>();
   private final List<Part> free = new ArrayList<>();
   private final Quota quota = new Quota(MOST_ACTIONS, MOST_BYTES);
+  private Fields heldFields = Fields.ALL;
   private boolean whole;
 
   /**
@@ -63,6 +65,7 @@ final class DraftParts {
     // A held action may yet write the cells of an earlier one.
     entries.keySet().forEach(position -> checkCells(position, cells));
 
+    heldFields = cells.fields();
     whole = held.isEmpty();
     divide();
   }
@@ -70,6 +73,10 @@ final class DraftParts {
   /** Whether no part is held. */
   boolean areAllFree() {
     return whole;
+  }
+
+  Fields heldFields() {
+    return heldFields;
   }
 
   List<Part> free() {

@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.flow.Fields;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.history.WideActions;
 import dev.unpick.core.reach.Exposure;
@@ -29,6 +30,7 @@ public final class PartialSwitch {
   private final Map<RowRef, Long> cells = new LinkedHashMap<>();
   private final boolean whole;
   private final int work;
+  private final Fields heldFields;
   private boolean leavesFreeParts;
   private @Nullable Segment segment;
 
@@ -47,6 +49,7 @@ public final class PartialSwitch {
       Quota quota) {
     var parts = new DraftParts(view, exposure, order);
     work = parts.work();
+    heldFields = parts.heldFields();
     whole =
         parts.areAllFree() && parts.free().stream().allMatch(it -> it.last().isBefore(frontier));
     var switched = new ArrayList<Position>();
@@ -86,6 +89,11 @@ public final class PartialSwitch {
   /** How many actions it had to load. */
   public int work() {
     return work;
+  }
+
+  /** The fields of the key that an absent partition could still change. */
+  public Fields heldFields() {
+    return heldFields;
   }
 
   /** A part switches in one batch. Returns false if it is too large for that. */

@@ -16,7 +16,7 @@ public record Fields(boolean all, Map<Integer, Long> byTable) {
   public static final Fields NONE = new Fields(false, Map.of());
   public static final Fields ALL = new Fields(true, Map.of());
 
-  static final Codec<Fields> CODEC =
+  public static final Codec<Fields> CODEC =
       new Codec<>(
           (out, fields) -> out.flag(fields.all).map(fields.byTable, Encoder::count, Encoder::mask),
           in -> new Fields(in.flag(), in.map(Decoder::count, Decoder::mask)));
@@ -33,7 +33,13 @@ public record Fields(boolean all, Map<Integer, Long> byTable) {
     return (cells & ~cells(table)) == 0;
   }
 
-  boolean meets(Fields other) {
+  public boolean include(Fields other) {
+    return all
+        || (!other.all
+            && other.byTable.entrySet().stream().allMatch(it -> has(it.getKey(), it.getValue())));
+  }
+
+  public boolean meets(Fields other) {
     return all
         ? !other.isEmpty()
         : byTable.keySet().stream().anyMatch(table -> (cells(table) & other.cells(table)) != 0);

@@ -47,6 +47,11 @@ public record Flow(Fields reads, Map<String, Fields> remoteReads, Fields writes,
     return remoteReads.getOrDefault(service, Fields.NONE);
   }
 
+  /** Whether it has all that another reads, writes and calls. */
+  public boolean include(Flow other) {
+    return plus(other).equals(this);
+  }
+
   Flow plus(Flow other) {
     var remote = new TreeMap<>(remoteReads);
     other.remoteReads.forEach((service, fields) -> remote.merge(service, fields, Fields::plus));

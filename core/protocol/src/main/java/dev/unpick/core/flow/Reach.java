@@ -56,13 +56,18 @@ public record Reach(Map<String, Fields> fields, Callees calls) {
   }
 
   public boolean reaches(String service, String handler, Flow flow, Set<String> absent) {
-    return isCalled(service, handler)
-        || flow.reads().meets(fieldsOf(service))
-        || flow.remoteReads().entrySet().stream()
-            .anyMatch(
-                read ->
-                    absent.contains(read.getKey())
-                        || read.getValue().meets(citable(read.getKey())));
+    return isCalled(service, handler) || changesReads(service, flow, absent);
+  }
+
+  public boolean changesReads(String service, Flow flow, Set<String> absent) {
+    return flow.reads().meets(fieldsOf(service)) || changesLookUps(flow, absent);
+  }
+
+  public boolean changesLookUps(Flow flow, Set<String> absent) {
+    return flow.remoteReads().entrySet().stream()
+        .anyMatch(
+            read ->
+                absent.contains(read.getKey()) || read.getValue().meets(citable(read.getKey())));
   }
 
   /** Whether a handler's calls could change, appear or vanish. */

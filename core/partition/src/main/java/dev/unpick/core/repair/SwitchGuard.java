@@ -1,0 +1,211 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.control.Outage;
+import dev.unpick.core.flow.Fields;
+import dev.unpick.core.flow.Flow;
+import dev.unpick.core.flow.Flows;
+import dev.unpick.core.flow.Reach;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.reach.LearnedReads;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps what has switched in an outage final. A live action that relies on a value which an absent
+ * partition may yet change has to wait, if its replay could write a field of its key that has
+ * switched, or could carry that change beyond the reach under which fields have switched.
+ */
+final class SwitchGuard {
+  /** What some absent services could change, when fields switched without them. */
+  private record Limit(Set<String> absent, Reach reach) {
+    static void write(Encoder out, Limit it) {
+      Reach.CODEC.writer().accept(out.list(it.absent, Encoder::text), it.reach);
+    }
+
+    /** Whether an action that may change could take that beyond the reach. */
+    boolean isPassedBy(String service, Flow flow) {
+      return !reach.fieldsOf(service).include(flow.writes())
+          || !reach.calls().include(flow.calls());
+    }
+
+    static Limit read(Decoder in) {
+      return new Limit(new TreeSet<>(in.list(Decoder::text)), Reach.CODEC.reader().apply(in));
+    }
+  }
+
+  /** Of one key, the fields that have switched and those that may yet change. */
+  private record Key(Fields switched, Fields held) {
+    static final Key NONE = new Key(Fields.NONE, Fields.NONE);
+    static final Codec<Key> CODEC =
+        new Codec<>(
+            (out, it) ->
+                List.of(it.switched, it.held)
+                    .forEach(each -> Fields.CODEC.writer().accept(out, each)),
+            in -> new Key(Fields.CODEC.reader().apply(in), Fields.CODEC.reader().apply(in)));
+  }
+
+  private final Parts parts;
+  private final Register<List<Limit>> limits;
+  private final StateTable<String, Key> keys;
+
+  /** While a seal has no clearance yet, the flows from which its reach will be worked out. */
+  private @Nullable Flows surveyed;
+
+  SwitchGuard(Parts parts, long epoch) {
+    this.parts = parts;
+    int space = Spaces.ofEpoch(epoch);
+    limits =
+        parts
+            .staging()
+            .register(
+                space,
+                Tables.Epoch.SWITCH_LIMITS,
+                new Codec<>((out, all) -> out.list(all, Limit::write), in -> in.list(Limit::read)),
+                List.of());
+    keys =
+        parts
+            .staging()
+            .table(
+                space,
+                Tables.Epoch.SWITCHED_FIELDS,
+                it -> new Encoder().text(it).toBytes(),
+                Key.CODEC);
+  }
+
+  void follow(@Nullable Outage outage) {
+    if (outage == null || !outage.sealed()) {
+      surveyed = null;
+      return;
+    }
+    Outage.Clearance clearance = outage.clearance();
+    if (clearance == null) {
+      surveyed = surveyed == null ? flows() : surveyed;
+      return;
+    }
+    var limit = new Limit(absentIn(outage), clearance.reach());
+    // A call that could not change before might reach a field that has switched, under any key.
+    List<Limit> next =
+        Stream.concat(
+                limits.get().stream().filter(it -> !it.reach.calls().include(limit.reach.calls())),
+                Stream.of(limit))
+            .toList();
+    if (!next.equals(limits.get())) {
+      limits.set(next);
+    }
+  }
+
+  private Set<String> absentIn(Outage outage) {
+    return outage.absent().stream()
+        .filter(it -> it <= parts.catalog().partitionCount())
+        .map(it -> parts.catalog().ofPartition(it).name())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Whether anything may have switched in an outage. */
+  boolean isOn() {
+    return !limits.get().isEmpty();
+  }
+
+  void switched(RowRef row, long cells) {
+    if (isOn()) {
+      String name = RowRef.partitionKey(row.key());
+      keys.put(name, new Key(of(name).switched.plus(row.table(), cells), of(name).held));
+    }
+  }
+
+  void hold(String key, Fields more) {
+    if (!of(key).held.include(more)) {
+      keys.put(key, new Key(of(key).switched, of(key).held.plus(more)));
+    }
+  }
+
+  /**
+   * Whether an action must wait while a seal has no clearance, since that would leave it out.
+   *
+   * @param hasDraft whether its key has anything to switch
+   */
+  boolean waitsForClearance(Action action, Run run, boolean hasDraft) {
+    Flow flow = flowOf(action, run);
+    if (flow.writes().isEmpty() && flow.calls().until().isEmpty()) {
+      return false;
+    }
+    boolean isEdit = action.handler().equals(Action.EDIT);
+    // Elsewhere, actions may already be let in under the next reach.
+    return (hasDraft && !flow.writes().isEmpty())
+        || (!flow.remoteReads().isEmpty() && flow.writes().meets(of(action.key()).switched))
+        || (!isEdit && (surveyed == null || !surveyed.of(action.handler()).include(flow)));
+  }
+
+  /**
+   * Whether its replay could change a field that has switched, here or elsewhere.
+   *
+   * @param misread it has read a value that is known to be wrong
+   * @param aboutToSwitch its key has yet to have its turn under a seal
+   */
+  boolean couldSpoil(Action action, Run run, boolean misread, boolean aboutToSwitch) {
+    Flow flow = flowOf(action, run);
+    Key key = of(action.key());
+    if (flow.writes().meets(key.switched) && (misread || reliesUnder(key, flow))) {
+      return true;
+    }
+    String service = parts.service().name();
+    return limits.get().stream()
+        .filter(it -> misread || it.reach.changesReads(service, flow, it.absent))
+        .anyMatch(
+            it -> (aboutToSwitch && !flow.writes().isEmpty()) || it.isPassedBy(service, flow));
+  }
+
+  /** Whether another seal could let a waiting action in, by a reach that knows of its reads. */
+  boolean needsAnotherSeal(Action action, Run run, Outage outage) {
+    Limit last = limits.get().getLast();
+    return !last.absent.equals(absentIn(outage))
+        || last.isPassedBy(parts.service().name(), flowOf(action, run));
+  }
+
+  /** What an action that was let in may write is held from then on, if it may change. */
+  void ran(Action action, boolean misread) {
+    Key key = of(action.key());
+    if (!key.switched.isEmpty()) {
+      Flow flow = flowOf(action, action.run());
+      if (misread || reliesUnder(key, flow)) {
+        hold(action.key(), flow.writes());
+      }
+    }
+  }
+
+  /**
+   * The key's history has told which of its own fields are held. Of others only the reach tells.
+   */
+  private boolean reliesUnder(Key key, Flow flow) {
+    return flow.reads().meets(key.held)
+        || limits.get().stream().anyMatch(it -> it.reach.changesLookUps(flow, it.absent));
+  }
+
+  /** What this run has read, and all that another could write and call. */
+  private Flow flowOf(Action action, Run run) {
+    return LearnedReads.of(parts.catalog(), action, run, flows().of(action.handler()));
+  }
+
+  private Flows flows() {
+    return parts.flows().active();
+  }
+
+  private Key of(String key) {
+    return Objects.requireNonNullElse(keys.get(key), Key.NONE);
+  }
+}

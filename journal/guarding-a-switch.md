@@ -1,0 +1,55 @@
+# Guarding what has switched in an outage
+
+While a service is down, a field switches once no work so far can change it. A later write could rely on a value that waits for that service, and its replay could then change that field again
+([N2032](bugs/N2032-work-after-the-approval-shows-third-values.md)). Meanwhile the field was neither as recorded nor right. We had filed that as a limit.
+
+## Options
+
+1. **All or nothing.** Publish in an outage only if the absent service can reach no field of the others. Two lines, kept as [a patch](patches/outage-holds-all-or-nothing.patch).
+2. **Refuse that write,** retryably. Chosen, since it could be made sound.
+
+`lab simulate --outages --seeds 120 --seed 7001`, with `CellsSwitchWhole` made to allow only the recorded or the final value:
+
+| | Seeds with a third value | Seeds that held up what they need not | Revisions published in outages, by the seeds that passed |
+|---|---|---|---|
+| Neither | 2 | 0 | 890 |
+| All or nothing | 0 | 4 | 74 |
+| Refusing | 0 | 0 | 1,012 |
+
+`lab bench outage --for 15 --scale 0.02 --history 0 --rate 500 --seed 5`, one run each on 8 cores of a busy machine. All ended right. The times only show that no refusal lasted.
+
+| Down | | Tariff right in the outage | Share of lines right | Keys fenced | Refused away from damage | Longest refusal |
+|---|---|---|---|---|---|---|
+| Billing | Neither | Yes | 1.0 | 4 | 3 | 468 ms |
+| | All or nothing | No | 0 | 1 | 1 | 70 ms |
+| | Refusing | Yes | 1.0 | 19 | 19 | 286 ms |
+| Notifications | Neither | Yes | 1.0 | 4 | 2 | 259 ms |
+| | All or nothing | Yes | 1.0 | 1 | 0 | None |
+| | Refusing | Yes | 1.0 | 18 | 18 | 178 ms |
+
+In Tidewell no write waited for the outage. The generated applications have few keys, and there 6 of those 120 seeds had such a write under the first version.
+
+## The rule, and why it is sound
+
+A partition stores the reach under which it has switched, and for each key the fields that have switched and those that its history shows to be held. An action **relies** on the absent if it reads a held field, or a value that is known to be wrong. It waits if it relies, and:
+
+| Its handler may | Since |
+|---|---|
+| write a field of its key that has switched | That is the bug |
+| write a field, or make a call, outside the stored reach | Whoever reads that field next would not be known to rely, and a call can go to any key |
+
+What it may write is then held too. By induction, every action that the absent service can change writes only fields in the reach, none of which has switched under its key. And it calls only handlers whose fields were held under every key.
+
+- **The reach must have all that ran before the switch.** So until a seal has its clearance, an action waits if it may write a key with a draft, or reads what its handler never has. That is the cost in the bench's last three columns.
+- **A wrong guess: the reach can stay frozen.** Then a handler's first read of a held field waited for the whole outage under every key, and a call waited for a service that was back. Four tests caught that. Now the refusal teaches the handler's reads and asks for another seal, whose reach replaces the last. It does not if it has more calls, since those could reach what has switched.
+
+## Cost
+
+- A write can wait for a whole outage. Calls behind such a call wait too.
+- If one handler would add a call to the reach, the first reach stays for that repair. Other handlers' first reads of held fields then wait for the outage too.
+- A repair that 0.6.0 had partly published in an outage has no guard for those fields.
+
+## Checks
+
+`CellsSwitchWhole` had allowed any cut past the order, and now demands every live write so far. `OutagesHoldUpLittle` had allowed no lasting refusal. It now allows one only for a handler that reads what the absent can change, on a key that has switched or with calls.
+`SwitchGuardTest` has a story for each form. Seed 132 of `--outages` catches the planted fault `write-spoils-a-switch`.
