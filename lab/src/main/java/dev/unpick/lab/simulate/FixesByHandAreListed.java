@@ -172,7 +172,8 @@ final class FixesByHandAreListed implements Checker {
     return action != null
         && action.standing().repair() != listedBy
         && Stream.of(action.action().run(), action.current())
-            .allMatch(run -> run.write(add.row) instanceof Write write && write.isWholeRow());
+            .map(run -> run.write(add.row))
+            .allMatch(write -> write != null && write.isWholeRow());
   }
 
   @Override
