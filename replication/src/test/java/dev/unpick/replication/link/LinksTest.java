@@ -161,7 +161,7 @@ class LinksTest {
       socket
           .getOutputStream()
           .write(ByteBuffer.allocate(Frame.HEADER_BYTES).putInt(1 << 20).array());
-      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("unpick-link-5");
+      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("unpick-link-6");
       assertThat(callers).isEmpty();
     }
   }
