@@ -46,6 +46,8 @@ for two seconds wait for all open plans, and so do those of its own calls.
 | Repeat a key that a look-up has not found after a reboot: either the outage was short, or the search has caught up | Rejected. Nothing says that a search outlives the key |
 | Go by the kernel's boot id or uptime | Not built. Marks already say it, and the survivor of a group proves the time to the rest by linking with them |
 
+On real nodes, one that had been dead through a deployment started without its coordinator and took a payment. The payment waited, `status` said why, and it then went to the deployed address.
+
 ## Costs
 
 - Effects wait if a leader changes or is paused while the coordinator is down. Writes go on.

@@ -69,6 +69,9 @@ Orders and repairs' steps need a store that has applied its whole log, so `repli
 **Steps on both sides** ([N2613](bugs/N2613-dropped-omits-repairs.md)). The plan was to compare steps by key. But the same key on both sides is the worst case at a receiver that does not deduplicate. So a step counts as shared only if its repair had ended by the last shared action.
 
 **Restores** ([N2610](bugs/N2610-left-out-nodes-spoil-the-backup.md)). A time at which the backup shows two histories needs `--side`. Following the later choice was not built: the backup has no record of it, and a fork may never have been settled. The side is part of the ticket and of the restored cluster's parent.
+A first version took a group for forked only if both sides vouched for that very time. On real nodes an election left a gap in one side's chain, and `--side left-out` got the other side's coordinator. Now that time is refused.
+
+On three real nodes with four writers, the last write was acknowledged 0.5 s after the left-out nodes were up, and all 2,158 were in the loser's file. Each side's restore had its own total.
 
 **Fewer forks.** A resume is refused while a node that it names uploads to the backup. It watches that node's head for five seconds, if the last upload is under ten minutes old.
 

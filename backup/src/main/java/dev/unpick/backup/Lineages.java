@@ -1,7 +1,6 @@
 package dev.unpick.backup;
 
 import dev.unpick.backup.objects.BackupException;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -38,26 +37,24 @@ record Lineages(Map<Integer, Long> latest, SortedMap<Integer, Fork> forks) {
             last.stream(),
             logs.gather(Gatherers.mapConcurrent(Incarnation.REQUESTS, it -> read(source, it)))
                 .flatMap(List::stream))
-        .filter(it -> it.hasBegunBy(time))
         .collect(Collectors.groupingBy(Progress::group))
-        .forEach((group, begun) -> lineages.note(group, begun, time));
+        .forEach((group, all) -> lineages.note(group, all, time));
     return lineages;
   }
 
-  /** The resumed side counts though it has uploaded nothing of that very time. */
-  private void note(int group, List<Progress> begun, long time) {
+  /** A side counts though it has uploaded nothing of that very time. It then cannot be restored. */
+  private void note(int group, List<Progress> all, long time) {
+    List<Progress> begun = all.stream().filter(it -> it.hasBegunBy(time)).toList();
+    begun.stream()
+        .filter(it -> time <= it.through())
+        .forEach(it -> latest.merge(group, it.lineage(), Math::max));
     Progress resumed =
-        Collections.max(
-            begun,
-            Comparator.comparingLong(Progress::lineage).thenComparingLong(Progress::through));
-    for (Progress each : begun) {
-      if (time <= each.through()) {
-        latest.merge(group, each.lineage(), Math::max);
-        if (resumed.outranks(each.lineage(), each.chain())) {
-          forks.put(group, new Fork(each.lineage(), resumed.lineage()));
-        }
-      }
-    }
+        begun.stream()
+            .max(Comparator.comparingLong(Progress::lineage).thenComparingLong(Progress::through))
+            .orElse(Progress.empty(group, 0));
+    all.stream()
+        .filter(it -> time <= it.through() && resumed.outranks(it.lineage(), it.chain()))
+        .forEach(it -> forks.put(group, new Fork(it.lineage(), resumed.lineage())));
   }
 
   /** Whether what a progress says of the time counts, for a side or for none. */

@@ -1,6 +1,7 @@
 package dev.unpick.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,6 +77,22 @@ class ForkedBackupTest {
       leftOut.assertRestores(cut.matching(other.digest()));
       resumed.assertRestores(cut.of(Cut.Side.RESUMED));
     }
+  }
+
+  @Test
+  void aSideThatLacksATimeGetsNothingOfTheOther() throws IOException {
+    bothWork();
+    long unsaved = write(resumed);
+    resumed.shipAll();
+    write(leftOut);
+    leftOut.restart(0);
+    bothWork();
+    bothWork();
+
+    Cut cut = resumed.backup.cutAt(Window.instant(unsaved));
+
+    assertThat(cut.undecided()).hasSameSizeAs(resumed.groups);
+    assertThatThrownBy(() -> cut.of(Cut.Side.LEFT_OUT)).hasMessageContaining("incomplete");
   }
 
   @Test
