@@ -1,5 +1,10 @@
 package dev.unpick.testkit;
 
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
@@ -94,6 +99,42 @@ final class RestoreTest extends RestoredBank {
     assertThat(unpick.receivers().standing(WIRE)).hasSize(1);
     answer("send", null);
     assertThat(unpick.receivers().standing(WIRE)).isEmpty();
+  }
+
+  @Test
+  void aServiceThatIsFirstDeployedAfterARestoreMayHaveRunBefore() {
+    long cut = unpick.cluster().timeline().now();
+    unpick.advance(Duration.ofMinutes(1));
+    restoreTo(cut);
+    unpick.advance(Duration.ofSeconds(5));
+    release();
+    closeTheLoss();
+    var pay = new Endpoint<>("payroll", "pay", Sum.class, "account");
+    var wage = EffectKind.through("bank", "wage", Sum.class);
+    Handler<Sum> paying =
+        Handler.answering(
+            pay,
+            1,
+            (on, sum) -> {
+              on.effect("it", wage, "ann", sum);
+              return on.serial("slips", "n");
+            });
+
+    MemoryCluster cluster = unpick.cluster();
+    cluster.deploy(
+        cluster.catalog().add(Service.named("payroll").effect(wage).handler(paying).build(), 1));
+    cluster.groups().forEach(Group::restart);
+    unpick.advance(Duration.ofSeconds(5));
+    String input = Json.write(new Sum("ann", 5));
+    var repeat = new Command.Invoke(Caller.of("clerk"), "may", "pay", input, List.of());
+    Reply.Done done = unpick.send("payroll", "ann", repeat, Reply.Done.class);
+    unpick.advance(Duration.ofSeconds(5));
+
+    assertThat(Long.parseLong(done.answer())).isGreaterThan(60 * 100_000);
+    assertThat(unpick.receivers().standing(wage)).isEmpty();
+    answer("lost", null);
+    assertThat(unpick.receivers().standing(wage)).hasSize(1);
+    closeTheLoss();
   }
 
   @Test

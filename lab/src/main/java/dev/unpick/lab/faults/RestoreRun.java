@@ -1,5 +1,10 @@
 package dev.unpick.lab.faults;
 
+import dev.unpick.model.history.Status;
+import dev.unpick.model.view.EffectFilter;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import dev.unpick.backup.Window;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.UnpickClient;
@@ -73,6 +78,8 @@ final class RestoreRun implements AutoCloseable {
   private final Acknowledgements acknowledgements = new Acknowledgements("none");
   private final NavigableSet<Long> amidRepairs = new ConcurrentSkipListSet<>();
   private final List<Span> lostTimes = new ArrayList<>();
+  private final Set<Long> approvedSinceRestore = ConcurrentHashMap.newKeySet();
+  private final AtomicLong needlessApprovals = new AtomicLong();
   private int restores;
   private int restoresAmidRepairs;
   private long repeats;
@@ -114,6 +121,8 @@ final class RestoreRun implements AutoCloseable {
     Stream.of(Violation.UNEXPECTED_EXITS, Violation.INTERNAL_ERRORS, Violation.DIVERGED_REPLICAS)
         .forEach(kind -> figures.error(kind.field(), logbook.count(kind)));
     return figures
+        .error("needless_approvals", needlessApprovals.get())
+        .error("discarded_repairs", repairs.stream().filter(it -> !RepairClock.isDone(it)).count())
         .put("restores", restores)
         .put("restores_amid_repairs", restoresAmidRepairs)
         .put("repeated_writes", repeats)
@@ -206,12 +215,23 @@ final class RestoreRun implements AutoCloseable {
     }
   }
 
-  /** A restore may have lost what a repair had spent of its limits, so it asks again. */
+  /**
+   * A restore may have lost what a repair had spent of its limits, so it asks again, once. Any
+   * other request is an error, and is granted only so that the run ends.
+   */
   private void approveAgain(List<RepairView> repairs) {
     try {
-      repairs.reversed().stream()
-          .filter(it -> it.state() == RepairView.State.NEEDS_APPROVAL)
-          .forEach(it -> UnpickClient.await(bed.operator().apply(it.id(), "A fault run", null)));
+      for (RepairView repair : repairs.reversed()) {
+        if (repair.state() == RepairView.State.NEEDS_APPROVAL) {
+          UnpickClient.await(bed.operator().apply(repair.id(), "A fault run", null));
+          boolean wasOpen =
+              !lostTimes.isEmpty() && repair.createdMicros() <= lostTimes.getLast().toMicros();
+          if (!wasOpen || !approvedSinceRestore.add(repair.id())) {
+            logbook.note("No restore explains why this asked for approval: " + repair);
+            needlessApprovals.incrementAndGet();
+          }
+        }
+      }
     } catch (RefusedException e) {
       logbook.note("An approval was refused: " + e.getMessage());
     }
@@ -262,6 +282,7 @@ final class RestoreRun implements AutoCloseable {
     restoresAmidRepairs += repairing.contains(cut) ? 1 : 0;
     Span lost = Span.since(cut);
     lostTimes.add(lost);
+    approvedSinceRestore.clear();
     startNodes();
     return lost;
   }
@@ -288,7 +309,7 @@ final class RestoreRun implements AutoCloseable {
     }
   }
 
-  /** Effects that await a person stay, since nobody answers. */
+  /** Effects that await a person stay, since nobody answers. A discarded repair is an error. */
   private void awaitRest() {
     for (int look = 0; look < 3; look++) {
       await(
@@ -299,10 +320,18 @@ final class RestoreRun implements AutoCloseable {
             return repairs.stream()
                     .allMatch(
                         it -> RepairClock.isDone(it) || it.state() == RepairView.State.DISCARDED)
-                && bed.isAtRest();
+                && bed.isAtRest()
+                && repairs.stream().allMatch(this::waitsOnlyForPeople);
           });
       Loops.sleep(Duration.ofSeconds(1));
     }
+  }
+
+  /** The backlogs leave out effects that wait for a review, a grant or a round of netting. */
+  private boolean waitsOnlyForPeople(RepairView repair) {
+    var pending = new EffectFilter(null, null, Status.PENDING, false, false);
+    return Page.all(paging -> bed.inspector().outside(repair.id(), pending, paging)).stream()
+        .allMatch(it -> it.note().startsWith("Waits for the "));
   }
 
   private static void await(String failure, BooleanSupplier condition) {

@@ -402,6 +402,7 @@ public sealed interface Query extends Command {
    * @param repair the repair in which it goes on or ends; 0 for the last one that touched the clue
    * @param next null if it ends here
    * @param ruled whether it ends at a ruling, and not where history has expired
+   * @param lost whether it ends among actions that a resume or a restore has taken steps from
    * @param answered set if that ruling is on a result, and so may have followed from another
    */
   record Trail(
@@ -409,6 +410,7 @@ public sealed interface Query extends Command {
       long repair,
       @Nullable Clue next,
       boolean ruled,
+      boolean lost,
       @Nullable Answered answered)
       implements Answer {}
 

@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.loss.LastRestore;
 import dev.unpick.core.control.Epochs;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage;
@@ -33,6 +34,7 @@ import java.util.stream.Stream;
  */
 final class ReportValidator {
   private final RepairStore repairStore;
+  private final LastRestore lastRestore;
   private final Redos redos;
   private final Reports reports;
   private final Catalog catalog;
@@ -59,7 +61,7 @@ final class ReportValidator {
   private record Survey(Report report, Lineage.Footing footing, LostRevocations.Reading log) {}
 
   ReportValidator(
-      Staging staging,
+      Staging staging, LastRestore lastRestore,
       RepairStore repairStore,
       Redos redos,
       Reports reports,
@@ -67,6 +69,7 @@ final class ReportValidator {
       Outputs post,
       long term,
       long now) {
+    this.lastRestore = lastRestore;
     this.redos = redos;
     this.reports = reports;
     this.catalog = catalog;
@@ -108,7 +111,8 @@ final class ReportValidator {
         tenures.stamp(repairStore.coordinatorState().lastRepair),
         vetted.get(partition),
         loss.foundAt,
-        repairStore.questions().isOpen(LossQuestions.of(loss.redo)));
+        repairStore.questions().isOpen(LossQuestions.of(loss.redo)),
+        lastRestore.forNewcomers());
   }
 
   private Heeded heededOf(int partition) {

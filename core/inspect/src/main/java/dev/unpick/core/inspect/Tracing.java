@@ -56,7 +56,7 @@ final class Tracing {
       }
       if (clue == null) {
         return end(
-            trail.ruled() ? ruling() : "The earlier steps have expired, or are being redrafted.",
+            trail.ruled() ? ruling() : gap(trail),
             null);
       }
     }
@@ -86,6 +86,15 @@ final class Tracing {
       }
     }
     return null;
+  }
+
+  private String gap(Query.Trail trail) {
+    if (!trail.lost()) {
+      return "The earlier steps have expired, or are being redrafted.";
+    }
+    boolean mayHaveExpired = repair != null && repair.expiredBeforeMicros() != 0;
+    return "The earlier steps were lost in a resume or a restore"
+        + (mayHaveExpired ? ", or have expired." : ".");
   }
 
   private Why end(String sentence, @Nullable ActionId next) {

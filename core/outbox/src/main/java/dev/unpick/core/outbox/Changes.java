@@ -86,7 +86,17 @@ record Changes(
   }
 
   /** What an effect's receiver holds once the step that is under way, if any, has arrived. */
-  Run.@Nullable Effect heldNext(EffectId id, Run.@Nullable Effect recorded) {
+  Run.@Nullable Effect heldNext(EffectId id, Run.@Nullable Effect recorded, Run.@Nullable Effect after) {
+    Run.Effect held = onRecord(id, recorded);
+    Entry unheard = unheard(id, book.find(id), held, after);
+    List<Holding> stated = unheard == null ? null : reconciler.lostHoldings.stated(unheard);
+    if (unheard == null || stated == null) {
+      return held;
+    }
+    return stated.isEmpty() ? null : stated.getFirst().as(unheard);
+  }
+
+  private Run.@Nullable Effect onRecord(EffectId id, Run.@Nullable Effect recorded) {
     Entry entry = book.find(id);
     if (entry == null) {
       return recorded;
@@ -109,15 +119,11 @@ record Changes(
         return new Tally.Outside(0, 0, 0, 1);
       }
     }
-    Run.Effect held = heldNext(id, before);
-    Entry unheard = unheard(id, entry, held, after);
-    if (unheard != null) {
-      List<Holding> stated = reconciler.lostHoldings.stated(unheard);
-      if (stated == null || (entry != null && entry.isUnsure())) {
-        return new Tally.Outside(0, 0, 0, 1);
-      }
-      held = stated.isEmpty() ? null : stated.getFirst().as(unheard);
+    Entry unheard = unheard(id, entry, onRecord(id, before), after);
+    if (unheard != null && (unheard.isUnsure() || reconciler.lostHoldings.stated(unheard) == null)) {
+      return new Tally.Outside(0, 0, 0, 1);
     }
+    Run.Effect held = heldNext(id, before, after);
     if (Objects.equals(held, after)) {
       return new Tally.Outside(1, 0, 0, 0);
     }

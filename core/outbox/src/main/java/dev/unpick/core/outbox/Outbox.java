@@ -344,8 +344,8 @@ public final class Outbox {
 
   /** Where a change to an effect would start from. Changes nothing. */
   public Run.@Nullable Effect heldNext(
-      Position action, String name, Run.@Nullable Effect recorded) {
-    return changes.heldNext(id(action, name), recorded);
+      Position action, String name, Run.@Nullable Effect recorded, Run.@Nullable Effect after) {
+    return changes.heldNext(id(action, name), recorded, after);
   }
 
   /**

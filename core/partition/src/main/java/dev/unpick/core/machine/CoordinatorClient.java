@@ -239,6 +239,11 @@ final class CoordinatorClient {
       return;
     }
 
+    if (mandate.restore() != null && !isEnlisted() && lastRestore.lineage() == 0) {
+      recovery.foundedAfter(mandate.restore(), lastRestore, now);
+      news = true;
+      return;
+    }
     gossip.directed(now);
     var _ = lastRestore.takeLaterOrders();
     storedCallees = directive.callees();

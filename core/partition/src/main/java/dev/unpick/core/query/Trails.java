@@ -47,15 +47,16 @@ final class Trails {
         continue;
       }
       if (touch == null) {
-        return new Query.Trail(steps, repair.id(), null, false, null);
+        boolean lost = clue.position().clock() <= evidence.parts.loss().time().through();
+        return new Query.Trail(steps, repair.id(), null, false, lost, null);
       }
       repair = new Query.Repair(touch.revision().repair(), repair.drafts());
       clue = step(touch);
       if (clue == null) {
-        return new Query.Trail(steps, repair.id(), null, true, answered(touch));
+        return new Query.Trail(steps, repair.id(), null, true, false, answered(touch));
       }
     }
-    return new Query.Trail(steps, repair.id(), clue, false, null);
+    return new Query.Trail(steps, repair.id(), clue, false, false, null);
   }
 
   private Query.@Nullable Answered answered(Touch touch) {

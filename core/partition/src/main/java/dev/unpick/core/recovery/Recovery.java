@@ -1,5 +1,6 @@
 package dev.unpick.core.recovery;
 
+import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.link.Envelope;
@@ -153,6 +154,15 @@ public final class Recovery implements HistoryCheck.Listener {
     if (isResumed || lastRestore.wasUneven()) {
       idleLinkProbe.pingEverybody();
     }
+  }
+
+  /** This partition has yet to serve, and may have run in the time that a restore has lost. */
+  public void foundedAfter(Lineage.Restore restore, LastRestore lastRestore, long now) {
+    long since = Math.max(1, Math.min(lastRestore.adopt(restore), now - 1));
+    birthMicros = lastRestore.birthMicros();
+    lineage.set(Math.max(lineage.get(), lastRestore.lineage()));
+    parts.clock().skipPast(now + UNSTAMPED_MICROS);
+    raise(HistoryLost.after(since), now);
   }
 
   @Override

@@ -84,7 +84,7 @@ final class Forecasts {
           forecasts.add(
               new Forecast(either.kind(), outbox.forecast(draft.action(), before, after, now)));
           tallies.count(forecasts.getLast(), 1);
-          Run.Effect held = outbox.heldNext(position, either.name(), before);
+          Run.Effect held = outbox.heldNext(position, either.name(), before, after);
           amounts.add(outbox.balances().between(position, held, after));
           if (!Objects.equals(held, before)
               && !amounts.getLast().equals(outbox.balances().between(position, before, after))) {

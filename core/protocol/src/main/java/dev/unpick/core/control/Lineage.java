@@ -35,27 +35,41 @@ public final class Lineage {
     }
   }
 
+  /** What a partition that is founded after a restore has to know of it. */
+  public record Restore(long cutMicros, long restoredMicros, long birthMicros, boolean held) {
+    static final Codec<Restore> CODEC =
+        new Codec<>(
+            (out, it) ->
+                out.number(it.cutMicros).number(it.restoredMicros).signed(it.birthMicros).flag(it.held),
+            in -> new Restore(in.number(), in.number(), in.signed(), in.flag()));
+  }
+
   /**
    * Goes with a directive.
    *
    * @param vetted the partition's own stamp, once this leader has found it in its history
    * @param lossFoundAt of the partition's last loss that the coordinator has heard of
    * @param lossIsOpen whether a person has yet to close the question about that
+   * @param restore the cluster's last, if it has had any
    */
-  public record Mandate(Stamp stamp, @Nullable Stamp vetted, long lossFoundAt, boolean lossIsOpen) {
+  public record Mandate(Stamp stamp, @Nullable Stamp vetted, long lossFoundAt, boolean lossIsOpen, @Nullable Restore restore) {
     public static final Codec<Mandate> CODEC =
         new Codec<>(
             (out, it) -> {
               Stamp.CODEC.writer().accept(out, it.stamp);
               out.optional(it.vetted, Stamp.CODEC.writer());
               out.number(it.lossFoundAt).flag(it.lossIsOpen);
+              if (it.restore != null) {
+                Restore.CODEC.writer().accept(out, it.restore);
+              }
             },
             in ->
                 new Mandate(
                     Stamp.CODEC.reader().apply(in),
                     in.optional(Stamp.CODEC.reader()),
                     in.number(),
-                    in.flag()));
+                    in.flag(),
+                    in.hasMore() ? Restore.CODEC.reader().apply(in) : null));
 
     /** Whether a partition that has obeyed as far as a stamp may go on from there. */
     public boolean follows(Stamp obeyed) {

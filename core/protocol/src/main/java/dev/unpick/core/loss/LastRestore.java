@@ -1,5 +1,7 @@
 package dev.unpick.core.loss;
 
+import org.jspecify.annotations.Nullable;
+import dev.unpick.core.control.Lineage;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -105,6 +107,25 @@ public final class LastRestore {
       new Clock(staging).secure(Math.min(cutMicros, now) - CLOCKS_APART_MICROS);
     }
     return requireNonNull(staging.seal());
+  }
+
+  /** At the coordinator: null if the cluster has never been restored. */
+  public Lineage.@Nullable Restore forNewcomers() {
+    RestoreStatus last = status.get();
+    return lineage() == 0
+        ? null
+        : new Lineage.Restore(last.cutMicros(), last.restoredMicros(), birth.get(), last.held());
+  }
+
+  /**
+   * At a partition that was founded after a restore. Its service may have run in the lost time.
+   * Returns a time before anything that it can have done there.
+   */
+  public long adopt(Lineage.Restore restore) {
+    status.set(
+        new RestoreStatus(restore.cutMicros(), restore.restoredMicros(), restore.held(), List.of()));
+    birth.set(restore.birthMicros());
+    return restore.cutMicros() - CLOCKS_APART_MICROS;
   }
 
   /** As that of a resume: when it was, in milliseconds, or 0. */
