@@ -8,3 +8,4 @@
 - **Cost:** A line for each move in the coordinator's log and store, until its history expires. A partition gets at most 512 moves copied in one round trip. The effect on speed was not measured.
 - **Test:** `LostMovesTest`, of which the resume was seen to fail. The simulator's `LostRevisions` now demands each effect's name, and not only the repair's.
 - **Why no more is possible:** If the partition and the coordinator both lose a move, and no backup has it, all stores are as if it had never left. `RestoredOrdersTest.aVoidThatOnlyALostRepairHadSentIsAskedAbout` is expected to fail.
+- **Status.** A limit, with [its proof](../ask-what-the-receiver-holds.md#what-cannot-be-done).

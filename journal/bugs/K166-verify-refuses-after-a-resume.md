@@ -7,3 +7,4 @@
 - **Test:** `RepairVerifierTest.aWrongCellIsReportedAfterAResumeOfTheCoordinator`.
 - **Then:** It leaves out the keys that those repairs have reached, and replays again. If the rest is right, the report is `incomplete`. A wrong cell among right actions is reported, since no order explains it (`alsoIfALostOrderHasChangedActions`, which failed before).
 - **What no fix removes:** A wrongly undone action and one that a lost order undid are stored alike, and a lost patch can explain any action's results. So those keys are not judged, and a wrong action elsewhere still gets no report. A wrong cell in those keys could be told from their records, but is not (`onlyWhatALostAmendmentHasReachedIsLeftOut`).
+- **Status.** A limit, with [its proof](../ask-what-the-receiver-holds.md#what-cannot-be-done).

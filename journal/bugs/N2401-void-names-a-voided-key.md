@@ -8,3 +8,4 @@
 - **Cost.** Closing needs those partitions. A listed step that had not left costs a needless question. Losses that were closed before this fix are not marked.
 - **Why the rest is open.** If the coordinator has lost those repairs too, every store is as if they had never been ordered. Only asking before each void of every earlier effect would be safe, and closing a loss is promised to end that.
 - **Tests.** `RandomLossesTest.aPersonGivesTheKeyOfAHoldThatKnownRepairsHadVoidedAndMadeAgain`, seen to fail after a resume and after a restore. For the rest, `aHoldThatLostRepairsHadVoidedAndMadeAgainCanStillBeVoided`, expected to fail.
+- **Status.** Fixed in 0.7.0: [ask what the receiver holds](../ask-what-the-receiver-holds.md). Its tests now run after a resume and a restore, with the loss open and closed, and check the balances.

@@ -7,3 +7,4 @@
 - **What failed:** For an effect that holds nothing, closing the loss skipped a thousand numbers. An outside check, by a model, then had a card charged twice on real nodes: the lost repairs had charged it again, and the repeated order no longer used a key that the provider knew. We took that out, since a double charge is worse.
   A right fix must ask what the receiver holds, and the lost steps are stored only as text.
 - **Tests:** `RandomLossesTest.aHoldThatLostRepairsHadMadeAndVoidedIsMadeUnderANewKey` is expected to fail. `aChargeThatLostRepairsHadMadeAgainIsRepeatedUnderNoNewKey` failed with the skip.
+- **Status.** Fixed in 0.7.0: [ask what the receiver holds](../ask-what-the-receiver-holds.md). Its tests now run after a resume and a restore, with the loss open and closed, and check the balances.

@@ -23,6 +23,7 @@ import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Page;
+import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.QuestionItem;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -59,6 +60,24 @@ final class LostRepairTest {
 
     assertBothHold("ab");
     assertThat(causes()).singleElement().asString().startsWith("maybe-sent");
+  }
+
+  @Test
+  void whySaysThatTheCallersStepsAreLost() {
+    Group.Point point = shop.till.point();
+    long repair = unpick.revoke("bot").id();
+    var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
+    ActionId call =
+        inspector.effects(repair, EffectFilter.PUBLISHED, Paging.first(99)).items().stream()
+            .map(it -> it.action().id())
+            .filter(it -> it.partition() == shop.ledger.number())
+            .findFirst()
+            .orElseThrow();
+
+    resume(shop.till, point);
+
+    assertThat(inspector.why(call, repair).ruling())
+        .isEqualTo("The earlier steps were lost in a resume or a restore.");
   }
 
   @Test

@@ -1,10 +1,5 @@
 package dev.unpick.testkit;
 
-import dev.unpick.model.api.Caller;
-import dev.unpick.model.api.Command;
-import dev.unpick.sdk.Handler;
-import dev.unpick.sdk.EffectKind;
-import dev.unpick.sdk.Endpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
@@ -13,10 +8,15 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.Decision;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import java.time.Duration;
 import java.util.ArrayList;

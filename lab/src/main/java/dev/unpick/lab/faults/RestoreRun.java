@@ -1,10 +1,5 @@
 package dev.unpick.lab.faults;
 
-import dev.unpick.model.history.Status;
-import dev.unpick.model.view.EffectFilter;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import dev.unpick.backup.Window;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.UnpickClient;
@@ -26,6 +21,8 @@ import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Page;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.GroupSpec;
@@ -43,10 +40,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -122,12 +122,18 @@ final class RestoreRun implements AutoCloseable {
         .forEach(kind -> figures.error(kind.field(), logbook.count(kind)));
     return figures
         .error("needless_approvals", needlessApprovals.get())
-        .error("discarded_repairs", repairs.stream().filter(it -> !RepairClock.isDone(it)).count())
+        .error("discarded_repairs", repairs.stream().filter(RestoreRun::wasDropped).count())
         .put("restores", restores)
         .put("restores_amid_repairs", restoresAmidRepairs)
         .put("repeated_writes", repeats)
         .put("held_effects", heldEffects)
         .put("repairs", repairs.size());
+  }
+
+  /** A restore notes the orders that it has lost in a discarded record, which rules on nothing. */
+  private static boolean wasDropped(RepairView repair) {
+    return !RepairClock.isDone(repair)
+        && !(repair.rulings().isEmpty() && repair.orders().getFirst().command().equals("lost"));
   }
 
   private void playRound(ClientGateway gateway) throws IOException {

@@ -4,6 +4,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
@@ -33,9 +34,16 @@ final class ReportsAreExact implements Checker {
   private final Inspector inspector;
   private final Replicas replicas;
   private final Repairs repairs;
+  private final Losses losses;
   private final Map<Long, List<ActionId>> revised = new TreeMap<>();
 
-  ReportsAreExact(MemoryCluster cluster, Inspector inspector, Replicas replicas, Repairs repairs) {
+  ReportsAreExact(
+      MemoryCluster cluster,
+      Inspector inspector,
+      Replicas replicas,
+      Repairs repairs,
+      Losses losses) {
+    this.losses = losses;
     this.inspector = inspector;
     this.repairs = repairs;
     this.cluster = cluster;
@@ -91,6 +99,19 @@ final class ReportsAreExact implements Checker {
             || repair.rulings().stream().anyMatch(ruling -> names(ruling, last)));
   }
 
+  /** Whether the path says so, and its last action rests on a partition that has gone back. */
+  private boolean endsAtALoss(Why why) {
+    ActionId last = why.steps().getLast().affected().action().id();
+    Revised action = revised(last);
+    return action != null
+        && why.ruling().equals("The earlier steps were lost in a resume or a restore.")
+        && (losses.include(last.partition())
+            || (action.action().origin() instanceof Origin.Called call
+                && losses.include(call.source()))
+            || action.action().run().reads().remotes().stream()
+                .anyMatch(it -> losses.include(it.partition())));
+  }
+
   private boolean names(Ruling ruling, ActionLabel action) {
     Revised revised = revised(action.id());
     return switch (ruling) {
@@ -128,7 +149,7 @@ final class ReportsAreExact implements Checker {
       ActionId id = ids.get(index);
       Why why = inspector.why(id, repair);
       require(
-          why.next() != null || isRuled(why),
+          why.next() != null || isRuled(why) || endsAtALoss(why),
           () ->
               "No ruling explains "
                   + id

@@ -70,6 +70,7 @@ final class Simulation {
   private final Losses losses;
   private final Setbacks setbacks;
   private final Outages outages;
+  private final boolean exports;
   private final Set<String> everNamed = new HashSet<>();
   private final List<Checker> afterLoss;
   private final Supplier<List<Checker>> watchers;
@@ -100,6 +101,7 @@ final class Simulation {
     replicas = new Replicas(application.catalog());
     effects = new EffectsHappenOnce(application, cluster, replicas, repairs, rollout, losses);
     setbacks = new Setbacks(new Dice(seed, "setbacks"), features, cluster, this::wentBack);
+    exports = new Dice(seed, "exports").percent(70);
     outages = new Outages(new Dice(seed, "outages"), cluster);
     var promptness = new OutagesHoldUpLittle(application, features, replicas, repairs);
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
@@ -155,7 +157,7 @@ final class Simulation {
                 orders,
                 new FixesByHandAreListed(application, cluster, inspector, replicas, repairs),
                 listed,
-                new ReportsAreExact(cluster, inspector, replicas, repairs),
+                new ReportsAreExact(cluster, inspector, replicas, repairs, losses),
                 verified);
     checkers = watchers.get();
     clients =
@@ -359,6 +361,9 @@ final class Simulation {
     if (recovering) {
       recovering = false;
       checkers = Stream.concat(afterLoss.stream(), watchers.get().stream()).distinct().toList();
+      if (exports && !application.changesKinds() && effectsOnTheirWay().isEmpty()) {
+        new Exports(cluster).handIn();
+      }
       plot.storm(stormMicros / 2);
     }
     for (int i = dice.oneOf(0, 0, 1, 3) + (features.contains(Feature.REVOKED_DECIDERS) ? 3 : 0);

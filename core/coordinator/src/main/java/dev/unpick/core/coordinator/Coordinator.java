@@ -140,7 +140,8 @@ public final class Coordinator implements Machine {
             repair -> views.view(repair, List.of(), steppedAt));
     maintenance = new Maintenance(staging, repairStore, reports, post, topology::safeguards, now);
     reportValidator =
-        new ReportValidator(staging, lastRestore, repairStore, redos, reports, catalog, post, term, now);
+        new ReportValidator(
+            staging, lastRestore, repairStore, redos, reports, catalog, post, term, now);
     repairStore.open().stream()
         .filter(plan -> plan.kind == Repair.Kind.PROBE)
         .forEach(repairStore::discard);

@@ -1,6 +1,5 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.loss.LastRestore;
 import dev.unpick.core.control.Epochs;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage;
@@ -8,6 +7,7 @@ import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Outputs;
 import dev.unpick.core.loss.HistoryCheck;
+import dev.unpick.core.loss.LastRestore;
 import dev.unpick.core.loss.LeaderTerms;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.Revocations;
@@ -61,7 +61,8 @@ final class ReportValidator {
   private record Survey(Report report, Lineage.Footing footing, LostRevocations.Reading log) {}
 
   ReportValidator(
-      Staging staging, LastRestore lastRestore,
+      Staging staging,
+      LastRestore lastRestore,
       RepairStore repairStore,
       Redos redos,
       Reports reports,

@@ -55,9 +55,7 @@ final class Tracing {
         throw new Refusal(Problem.NOT_FOUND, which + " changed " + subject + hint);
       }
       if (clue == null) {
-        return end(
-            trail.ruled() ? ruling() : gap(trail),
-            null);
+        return end(trail.ruled() ? ruling() : gap(trail), null);
       }
     }
     if (steps.isEmpty()) {

@@ -86,7 +86,8 @@ record Changes(
   }
 
   /** What an effect's receiver holds once the step that is under way, if any, has arrived. */
-  Run.@Nullable Effect heldNext(EffectId id, Run.@Nullable Effect recorded, Run.@Nullable Effect after) {
+  Run.@Nullable Effect heldNext(
+      EffectId id, Run.@Nullable Effect recorded, Run.@Nullable Effect after) {
     Run.Effect held = onRecord(id, recorded);
     Entry unheard = unheard(id, book.find(id), held, after);
     List<Holding> stated = unheard == null ? null : reconciler.lostHoldings.stated(unheard);
@@ -120,7 +121,8 @@ record Changes(
       }
     }
     Entry unheard = unheard(id, entry, onRecord(id, before), after);
-    if (unheard != null && (unheard.isUnsure() || reconciler.lostHoldings.stated(unheard) == null)) {
+    if (unheard != null
+        && (unheard.isUnsure() || reconciler.lostHoldings.stated(unheard) == null)) {
       return new Tally.Outside(0, 0, 0, 1);
     }
     Run.Effect held = heldNext(id, before, after);

@@ -1,7 +1,7 @@
 package dev.unpick.core.recovery;
 
-import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.HistoryLost;
+import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;

@@ -40,7 +40,10 @@ public final class Lineage {
     static final Codec<Restore> CODEC =
         new Codec<>(
             (out, it) ->
-                out.number(it.cutMicros).number(it.restoredMicros).signed(it.birthMicros).flag(it.held),
+                out.number(it.cutMicros)
+                    .number(it.restoredMicros)
+                    .signed(it.birthMicros)
+                    .flag(it.held),
             in -> new Restore(in.number(), in.number(), in.signed(), in.flag()));
   }
 
@@ -52,7 +55,12 @@ public final class Lineage {
    * @param lossIsOpen whether a person has yet to close the question about that
    * @param restore the cluster's last, if it has had any
    */
-  public record Mandate(Stamp stamp, @Nullable Stamp vetted, long lossFoundAt, boolean lossIsOpen, @Nullable Restore restore) {
+  public record Mandate(
+      Stamp stamp,
+      @Nullable Stamp vetted,
+      long lossFoundAt,
+      boolean lossIsOpen,
+      @Nullable Restore restore) {
     public static final Codec<Mandate> CODEC =
         new Codec<>(
             (out, it) -> {

@@ -1,10 +1,9 @@
 package dev.unpick.core.loss;
 
-import org.jspecify.annotations.Nullable;
-import dev.unpick.core.control.Lineage;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.unpick.core.control.Lineage;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Clock;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a restore leaves in each group's store. The first leader takes it for a resume, and outside
@@ -123,7 +123,8 @@ public final class LastRestore {
    */
   public long adopt(Lineage.Restore restore) {
     status.set(
-        new RestoreStatus(restore.cutMicros(), restore.restoredMicros(), restore.held(), List.of()));
+        new RestoreStatus(
+            restore.cutMicros(), restore.restoredMicros(), restore.held(), List.of()));
     birth.set(restore.birthMicros());
     return restore.cutMicros() - CLOCKS_APART_MICROS;
   }
