@@ -27,8 +27,27 @@ Both are upper bounds. The second is not added to the default limit: the limit i
 
 `SumsAreExact` now reads the stored starting points, so it no longer checks them. `StepsAreAsShown` does, against the provider's own books, and now also for sales that are not right yet.
 Its first form covered every sale, and failed on 1 of 200 seeds (200112889776): an attempt was in doubt, which no plan can see through. Its second left those out, and failed on 1 of 200 others (59304587355), where the
-provider was busy. By elimination an attempt was in flight when its action was drafted, and was then not sent. A forecast is not made again when an attempt lands, so that plan stayed 20 off.
-Permits still hold the limit. That is left open, and the check leaves out sales that met a busy provider.
+provider was busy. By elimination an attempt was in flight when its action was drafted, and was then not sent. A forecast was not made again when an attempt landed, so that plan stayed 20 off.
+
+### A forecast follows the outbox
+
+That was one case of a kind: a forecast was made once, from an entry that goes on changing.
+
+| After the draft (all in `MoneyTest`) | Shown before | Moves |
+|---|---|---|
+| The payment in flight fails | 90 | 5 |
+| An earlier repair's reversal is refused | 5 | 100 |
+| A doubt is answered with `lost` | 90 | 5 |
+| A doubt is answered with `happened` | no outside effect | one |
+
+| Option | |
+|---|---|
+| Draft an action only when none of its steps is in flight | Argued. A slow receiver would hold up every plan, and answers about doubts come at any time. |
+| Queue the action to be drafted again | Argued. It runs handlers for nothing, and a repair that is being applied cannot go back behind its frontier. |
+| The outbox notes which actions' entries it has filed, and each open draft of those is counted again in the same batch | Chosen. Nothing is stored. Live effects that no plan or repair has touched are not noted. |
+
+The first test of this had a fault of its own. It jumped the clock, so the receiver's answer had not arrived when it looked, and it would have "still broken" after any fix.
+`StepsAreAsShown` covers sales that met a busy provider again.
 
 ## Kept
 

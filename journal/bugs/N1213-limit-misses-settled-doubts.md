@@ -4,6 +4,6 @@
 
 **Cause.** The forecast left out effects that awaited a decision, and was made once.
 
-**Fix.** Each needs a [permit](N1205-stop-sends-withheld-effects.md) as it leaves. The plan still shows the earlier forecast.
+**Fix.** Each needs a [permit](N1205-stop-sends-withheld-effects.md) as it leaves. A plan [counts again](../one-source-for-figures.md#a-forecast-follows-the-outbox) when the doubt is settled.
 
-**Test.** `PermitsTest.aLimitCountsEffectsWhoseDoubtWasSettledAfterTheDraft`.
+**Test.** `PermitsTest.aLimitCountsEffectsWhoseDoubtWasSettledAfterTheDraft`, and `...AfterTheApproval`.

@@ -10,7 +10,6 @@ import dev.unpick.model.api.Sum;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.RepairCost;
 import dev.unpick.sdk.Money;
-import dev.unpick.testsupport.KnownBug;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
@@ -134,23 +133,65 @@ final class MoneyTest {
 
   @Test
   void aPaymentThatFailsAfterItWasDraftedCountsInFull() {
+    answerSlowly(Outcome.notSent("no connection", 0));
+    overpayByCredit("ann");
+    RepairView plan = unpick.plan("bot");
+    assertShows(plan, "-90.00", "90.00");
+
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(10));
+
+    assertShows(plan, "5.00", "5.00");
+  }
+
+  /** The first repair takes 105.00 to 15.00, and the plan takes that to 5.00. */
+  @Test
+  void aPlanCountsAReversalThatIsRefusedAfterItWasDrafted() {
+    unpick.as("other").call(shop.credit, new Refunds.Amount("ann", 1000));
+    overpayByCredit("ann");
+    answerSlowly(Outcome.refused("no mandate"));
+    unpick.order(
+        new Control.Revoke(
+            unpick.author(), List.of(new Ruling.Revoke("bot", 0, Long.MAX_VALUE)), true));
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
+    RepairView plan = unpick.plan("other");
+    assertShows(plan, "5.00", "5.00");
+
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(10));
+
+    assertShows(plan, "-100.00", "100.00");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"happened, -90.00, 90.00", "lost, 5.00, 5.00"})
+  void aPlanFollowsAnAnswerAboutAPaymentInDoubt(String answer, String net, String gross) {
+    unpick.receivers().behave(shop.refund, _ -> Outcome.unknown("no answer"));
+    overpayByCredit("ann");
+    RepairView plan = unpick.plan("bot");
+    long known = unpick.show(plan).total().outside();
+    unpick.receivers().behave(shop.refund, _ -> Outcome.done(""));
+
+    shop.answer(answer);
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.advance(Duration.ofSeconds(3));
+
+    assertShows(plan, net, gross);
+    assertThat(unpick.show(plan).total().outside()).isEqualTo(known + 1);
+    assertThat(unpick.finish(applyExactly(unpick.show(plan))).settled()).isTrue();
+    assertThat(shop.payments("ann")).last().isEqualTo(500L);
+  }
+
+  private void answerSlowly(Outcome outcome) {
     unpick.settleAfterEachWrite(false);
-    unpick.receivers().behave(shop.refund, _ -> Outcome.notSent("no connection", 0));
+    unpick.receivers().behave(shop.refund, _ -> outcome);
     unpick
         .cluster()
         .setConditions(
             new Conditions() {
               @Override
               public long receiverDelay(int group) {
-                return 5_000_000;
+                return 4_000_000;
               }
             });
-    overpayByCredit("ann");
-    RepairView plan = unpick.plan("bot");
-    unpick.advance(Duration.ofSeconds(10));
-
-    Sum shown = unpick.show(plan).money().get("EUR");
-    KnownBug.stillBreaks(() -> assertThat(shown).isEqualTo(sum("5.00", "5.00")));
   }
 
   private RepairView planDecision(Function<Decision, Ruling.Verdict> answer) {

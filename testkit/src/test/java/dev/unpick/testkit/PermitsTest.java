@@ -233,8 +233,24 @@ final class PermitsTest {
     unpick.receivers().behave(shop.transfer, _ -> Outcome.done(""));
     shop.answer("happened");
 
-    assertThat(shop.apply("olga", plan, 1L, null).state()).isEqualTo(NEEDS_APPROVAL);
+    assertThatThrownBy(() -> shop.apply("olga", plan, 1L, null))
+        .hasMessageContaining("2 outside effects, past the limit of 1");
     assertThat(shop.cents(shop.transfer)).doesNotContain(-200L);
+  }
+
+  @Test
+  void aLimitCountsEffectsWhoseDoubtWasSettledAfterTheApproval() {
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.unknown("No answer"));
+    overcharge("transfer");
+    shop.buy("ann", "tea", "transfer");
+    RepairView plan = unpick.plan("bot");
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.done(""));
+    shop.apply("olga", plan, 1L, null);
+
+    shop.answer("happened");
+
+    assertThat(unpick.show(plan).state()).isEqualTo(NEEDS_APPROVAL);
+    assertThat(shop.cents(shop.transfer).stream().filter(it -> it < 0)).hasSizeLessThan(2);
   }
 
   @Test

@@ -43,7 +43,6 @@ final class PaymentProvider implements Receiver {
     String text = "<" + key + ">";
     Payment payment = Json.read(attempt.payload(), Payment.class);
     if (isBusy) {
-      doubted.add(payment.sale());
       return Outcome.notSent(text, 0);
     }
     attempts++;

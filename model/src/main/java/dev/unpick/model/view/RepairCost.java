@@ -37,7 +37,7 @@ public record RepairCost(
   /**
    * The outside effects of one kind in one currency.
    *
-   * @param changed what is right, less what the receivers held when it was drafted
+   * @param changed what is right, less what the receivers held until it was published
    * @param unfinished the part of that which is pending, or awaits a decision
    * @param left the part that a person has left as it is
    * @param undecided what the effects are now worth that the repair's open decisions could change

@@ -18,6 +18,9 @@ record Filing(
   void file(Entry entry, Stage stage, int lane, Entry carrier) {
     Operation operation = carrier.operation;
     Stage before = entry.stage;
+    if (!entry.plans.isEmpty() || !entry.listings.isEmpty()) {
+      book.refiled.add(entry.position());
+    }
     book.file(entry, stage, lane, operation == null ? 0 : operation.dueMicros);
     boolean moving = stage != Stage.SETTLED && stage != Stage.PARKED;
     boolean needsCorrection =

@@ -342,6 +342,13 @@ public final class Outbox {
     return changes.forecast(action, before, after, now);
   }
 
+  /** The actions whose forecasts may have changed since this was last asked. Ask in each batch. */
+  public List<Position> takeRefiled() {
+    List<Position> actions = List.copyOf(book.refiled);
+    book.refiled.clear();
+    return actions;
+  }
+
   /** Where a change to an effect would start from. Changes nothing. */
   public Run.@Nullable Effect heldNext(
       Position action, String name, Run.@Nullable Effect recorded, Run.@Nullable Effect after) {

@@ -19,7 +19,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -47,6 +49,9 @@ final class OutboxStore {
       return new Queue(stage, stage.isInLane() ? lane : 0);
     }
   }
+
+  /** See {@link Outbox#takeRefiled}. */
+  final Set<Position> refiled = new TreeSet<>();
 
   private final Staging staging;
   private final int partition;

@@ -16,7 +16,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What receivers held of one action's effects when a repair drafted it. Its money counts from
+ * What receivers held of one action's effects until a repair published it. Its money counts from
  * there. They are stored only where that gives another sum than history does, and stay with the
  * repair's revisions.
  *

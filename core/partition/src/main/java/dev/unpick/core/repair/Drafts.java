@@ -8,8 +8,10 @@ import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.StoredAction;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch's drafts by position. Once they are published, this is the repair's listing. */
@@ -44,6 +46,12 @@ public final class Drafts {
     StoredAction stored = history.stored(position, null);
     RevisionRef ref = unpublished(position, stored);
     return ref == null || !ref.revises() ? null : stored.plus(ref).revised();
+  }
+
+  /** Its outside effects without this epoch's draft. */
+  List<Run.Effect> publishedEffects(Position position) {
+    Revised published = history.stored(position, null).revised();
+    return published == null ? List.of() : published.current().effects();
   }
 
   /** The action as this epoch has it so far, if there is one. */

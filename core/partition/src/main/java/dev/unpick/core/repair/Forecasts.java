@@ -14,6 +14,8 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
@@ -67,7 +69,24 @@ final class Forecasts {
     if (!hasEffects && !draft.hadEffects()) {
       return;
     }
-    Position position = draft.action().position();
+    var forecasts = forecast(draft.action(), draft.published(), draft.drafted(), now);
+    stored.put(draft.action().position(), hasEffects && draft.listing() != 0 ? forecasts : null);
+  }
+
+  /** The outbox has news of an action's effects. Returns whether it has a draft that they count in. */
+  boolean again(Position position, Drafts drafts, long now) {
+    Revised draft = has(position) ? drafts.get(position) : null;
+    if (draft != null) {
+      List<Run.Effect> published = drafts.publishedEffects(position);
+      stored.put(position, forecast(draft.action(), published, draft.current().effects(), now));
+    }
+    return draft != null;
+  }
+
+  /** Counts an action's changes in place of those that were counted before. */
+  private List<Forecast> forecast(
+      Action action, List<Run.Effect> published, List<Run.Effect> drafted, long now) {
+    Position position = action.position();
     List<Forecast> earlier = Objects.requireNonNullElse(stored.get(position), List.of());
     earlier.forEach(old -> tallies.count(old, -1));
     var amounts = new ArrayList<Map<String, Sum>>(1);
@@ -75,14 +94,14 @@ final class Forecasts {
     var forecasts = new ArrayList<Forecast>(1);
     var candidates = new ArrayList<TwinForecasts.Candidate>(0);
     Differences.forEach(
-        draft.published(),
-        draft.drafted(),
+        published,
+        drafted,
         Run.Effect::name,
         (before, after) -> {
           Run.Effect either = Objects.requireNonNull(before == null ? after : before);
           outbox.drafted(position, either.name(), rulings.repair());
           forecasts.add(
-              new Forecast(either.kind(), outbox.forecast(draft.action(), before, after, now)));
+              new Forecast(either.kind(), outbox.forecast(action, before, after, now)));
           tallies.count(forecasts.getLast(), 1);
           Run.Effect held = outbox.heldNext(position, either.name(), before, after);
           amounts.add(outbox.balances().between(position, held, after));
@@ -100,7 +119,7 @@ final class Forecasts {
       holdings.put(position, unrecorded.isEmpty() ? null : new Holdings(unrecorded));
     }
     recount(position, earlier.isEmpty() ? null : money.get(position), Sum.byName(amounts.stream()));
-    stored.put(position, hasEffects && draft.listing() != 0 ? forecasts : null);
+    return forecasts;
   }
 
   private void recount(Position position, @Nullable Map<String, Sum> old, Map<String, Sum> fresh) {

@@ -206,6 +206,10 @@ public final class RepairAttempt {
     return forecasts.holdingsAt(position);
   }
 
+  void forecastAgain(List<Position> actions, long now) {
+    actions.forEach(action -> news |= forecasts.again(action, drafts, now));
+  }
+
   public Drafts drafts() {
     return drafts;
   }

@@ -203,7 +203,9 @@ public final class Repairs {
   /** Returns whether there is news for the coordinator. */
   public boolean flush(long now) {
     boolean news = false;
+    List<Position> refiled = outbox.takeRefiled();
     for (var each : open.entrySet()) {
+      each.getValue().forecastAgain(refiled, now);
       news |= each.getValue().flush(now, maySend(each.getKey()));
     }
     return news;
