@@ -73,7 +73,9 @@ final class Forecasts {
     stored.put(draft.action().position(), hasEffects && draft.listing() != 0 ? forecasts : null);
   }
 
-  /** The outbox has news of an action's effects. Returns whether it has a draft that they count in. */
+  /**
+   * The outbox has news of an action's effects. Returns whether it has a draft that they count in.
+   */
   boolean again(Position position, Drafts drafts, long now) {
     Revised draft = has(position) ? drafts.get(position) : null;
     if (draft != null) {
@@ -100,8 +102,7 @@ final class Forecasts {
         (before, after) -> {
           Run.Effect either = Objects.requireNonNull(before == null ? after : before);
           outbox.drafted(position, either.name(), rulings.repair());
-          forecasts.add(
-              new Forecast(either.kind(), outbox.forecast(action, before, after, now)));
+          forecasts.add(new Forecast(either.kind(), outbox.forecast(action, before, after, now)));
           tallies.count(forecasts.getLast(), 1);
           Run.Effect held = outbox.heldNext(position, either.name(), before, after);
           amounts.add(outbox.balances().between(position, held, after));
