@@ -41,12 +41,13 @@ A partition stores the reach under which it has switched, and for each key the f
 What it may write is then held too. By induction, every action that the absent service can change writes only fields in the reach, none of which has switched under its key. And it calls only handlers whose fields were held under every key.
 
 - **The reach must have all that ran before the switch.** So until a seal has its clearance, an action waits if it may write a key with a draft, or reads what its handler never has. That is the cost in the bench's last three columns.
-- **A wrong guess: the reach can stay frozen.** Then a handler's first read of a held field waited for the whole outage under every key, and a call waited for a service that was back. Four tests caught that. Now the refusal teaches the handler's reads and asks for another seal, whose reach replaces the last. It does not if it has more calls, since those could reach what has switched.
+- **A wrong guess: the reach can stay frozen.** Then a handler's first read of a held field waited for the whole outage under every key, and a call waited for a service that was back. Four tests caught that. Now the refusal teaches the handler's reads and asks for another seal, whose reach replaces the last. Only the calls of an earlier reach still count, since others could get at what has switched under it.
+- **Another: an earlier reach with fewer calls must be kept whole.** Seed 178882942317 then had a write wait for a service that was back.
 
 ## Cost
 
 - A write can wait for a whole outage. Calls behind such a call wait too.
-- If one handler would add a call to the reach, the first reach stays for that repair. Other handlers' first reads of held fields then wait for the outage too.
+- Where services are down in turn, an action that relies on one may only make the calls that each of them could have caused.
 - A repair that 0.6.0 had partly published in an outage has no guard for those fields.
 
 ## Checks

@@ -36,6 +36,7 @@ final class LimitsHold implements Checker {
   /** By repair, its compensations that went out as one of those, and on that one's approval. */
   private final Map<Long, Set<EffectId>> owedAlready = new HashMap<>();
 
+  /** False until the first commit, which may come amid a repair. */
   private boolean isWatched;
 
   private record Listing(long repair, EffectId effect) {}

@@ -98,7 +98,7 @@ final class SwitchGuard {
       return;
     }
     var limit = new Limit(absentIn(outage), clearance.reach());
-    // A call that could not change before might reach a field that has switched, under any key.
+    // An earlier one still bounds the calls, since others could reach what has switched under it.
     List<Limit> next =
         Stream.concat(
                 limits.get().stream().filter(it -> !it.reach.calls().include(limit.reach.calls())),
@@ -158,16 +158,20 @@ final class SwitchGuard {
    * @param aboutToSwitch its key has yet to have its turn under a seal
    */
   boolean couldSpoil(Action action, Run run, boolean misread, boolean aboutToSwitch) {
+    if (!isOn()) {
+      return false;
+    }
     Flow flow = flowOf(action, run);
     Key key = of(action.key());
     if (flow.writes().meets(key.switched) && (misread || reliesUnder(key, flow))) {
       return true;
     }
     String service = parts.service().name();
-    return limits.get().stream()
-        .filter(it -> misread || it.reach.changesReads(service, flow, it.absent))
-        .anyMatch(
-            it -> (aboutToSwitch && !flow.writes().isEmpty()) || it.isPassedBy(service, flow));
+    Limit last = limits.get().getLast();
+    return (misread || last.reach.changesReads(service, flow, last.absent))
+        && ((aboutToSwitch && !flow.writes().isEmpty())
+            || last.isPassedBy(service, flow)
+            || !limits.get().stream().allMatch(it -> it.reach.calls().include(flow.calls())));
   }
 
   /** Whether another seal could let a waiting action in, by a reach that knows of its reads. */
@@ -192,8 +196,8 @@ final class SwitchGuard {
    * The key's history has told which of its own fields are held. Of others only the reach tells.
    */
   private boolean reliesUnder(Key key, Flow flow) {
-    return flow.reads().meets(key.held)
-        || limits.get().stream().anyMatch(it -> it.reach.changesLookUps(flow, it.absent));
+    Limit last = limits.get().getLast();
+    return flow.reads().meets(key.held) || last.reach.changesLookUps(flow, last.absent);
   }
 
   /** What this run has read, and all that another could write and call. */
