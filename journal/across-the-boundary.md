@@ -35,7 +35,7 @@ All three, and `attach check`, share one `Evaluation`. Differences leave as one 
 
 The trial met the first three as wrong answers. `RuleTrapsTest` has all.
 
-1. Work arrives between publishing and the undo. Its values are a live effect, which counted as sent. With 69 orders wrong, `--settled` exited 0. A repair now also waits until the journal is recorded past its undos, and for those effects.
+1. Work arrives between publishing and the undo. Its values are a live effect, which counted as sent. With 69 orders wrong, `--settled` exited 0. A repair now also waits until the journal is recorded past its undos, and for those effects. The first wait at first held every attached database, which kept a repair open behind an unrelated bulk load. Now it holds only those with rules.
 2. A transaction reads before an undo, and commits after it. The trial let the old value count until somebody set the cell. That would rewrite, weeks later and unasked, a discount that happens to equal the agent's price. Now it counts for a minute, and after that a person is asked.
 3. Unpick is restored, reads the journal again, and charged a card twice. Such entries run as possible repeats.
 4. The database is restored, and its lost bills' calls stand. `steps-lost` needs a repair, and there may be none, so they are a live decision.
@@ -48,6 +48,9 @@ The trial met the first three as wrong answers. `RuleTrapsTest` has all.
 
 A `wrong-row` used to be grouped by the first wrong cell that it met, which put 93 harmless notes beside 22 wrong totals. It now goes by what a person has to check: explained, beside (by the columns written), unexplained, or the wrong cell that it overwrote.
 Nothing can prove an edit harmless, since a column may follow from another by a rule that nobody declared. So those are still asked. Transactions that an earlier release recorded keep their old question, since a keep covers its text.
+
+A chain of later writes to one cell took a round of decisions for each write: the second meets a wrong value only once the first has been recast. `replace --cascade` now drafts those rounds into one plan, as `undo --cascade` does.
+Marking the cell, so that later writes count as differences by themselves, would have changed work that nobody was shown. It takes a round of drafting for each link, and was tested with 150.
 
 The first design listed unexplained writes until a day after the undo. Each discount would then reopen a closed question. The list ends at the undo, and a later write is asked about only if an undone value explains it.
 

@@ -45,7 +45,7 @@ function decide({ plan, sending, decided }, option, size, target, example) {
   const replaces = option.choice === "replace";
   const editor = replaces ? inputEditor(example, { several: size > 1 }) : effectEditor(option, size, example, target);
   const cascade =
-    option.choice === "undo" &&
+    (option.choice === "undo" || (replaces && target.group?.startsWith("wrong-row:"))) &&
     target.group &&
     session.mayOperate &&
     h("input", { name: "cascade", type: "checkbox", onchange: () => put(when, timing()) });
@@ -62,7 +62,7 @@ function decide({ plan, sending, decided }, option, size, target, example) {
       field(
         "Follow the cascade",
         cascade,
-        "Also undo each new member of this group that this causes. That is drafted as a plan, for you to apply.",
+        `Also ${option.choice} each new member of this group that this causes. That is drafted as a plan, for you to apply.`,
       ),
     editor && [
       replaces &&

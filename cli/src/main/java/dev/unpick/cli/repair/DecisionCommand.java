@@ -356,6 +356,18 @@ public final class DecisionCommand {
         description = "The members to change in each input, as a JSON merge patch.")
     private String input;
 
+    @Option(
+        names = "--cascade",
+        description =
+            "With a wrong-row --group: also replace each new member that this causes, to the end."
+                + " It drafts a plan, for you to apply.")
+    private boolean cascade;
+
+    @Override
+    boolean cascades() {
+      return cascade;
+    }
+
     @Override
     protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
       return decide(terminal, connection, "replace", input);

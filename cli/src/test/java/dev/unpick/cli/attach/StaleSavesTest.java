@@ -1,11 +1,19 @@
 package dev.unpick.cli.attach;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.Settings;
+import dev.unpick.model.Json;
 import dev.unpick.model.Quota;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +23,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write that brings back a value which the database held wrongly awaits a decision. */
 class StaleSavesTest extends OnPostgres {
+  @ParameterizedTest
+  @ValueSource(ints = {12, 150})
+  void oneAnswerSettlesAChainOfLaterWritesToACell(int writes) throws Exception {
+    attach(ITEMS);
+    shop.as("bot", "update items set stock = 1000 where id = 1");
+    for (int sold = 1; sold <= writes; sold++) {
+      shop.as("clerk", "update items set stock = %d where id = 1".formatted(1000 + sold));
+    }
+    shop.revoke("bot");
+    DecisionGroup group = shop.inspect().decisionGroups(DecisionFilter.OPEN).getFirst();
+    assertThat(group.count()).isEqualTo(1);
+    var order =
+        DecisionOrder.ofGroup("replace", "test", group.id())
+            .asSeen(group.seen())
+            .withInput(Json.read("{\"as\": \"adds\"}", ObjectNode.class));
+    long plan = requireNonNull(shop.inspect().decide(order.cascading()).repair());
+    shop.as("clerk", "update items set stock = 7 where id = 2");
+    shop.unpick.await(shop.inspect().summary(plan).repair(), RepairView.State.PLANNED);
+    assertThat(shop.inspect().summary(plan).verdicts()).isEqualTo(writes);
+    shop.order(new Control.Apply(shop.unpick.author(), plan, null));
+    assertThat(shop.admin.texts("select stock from items order by id"))
+        .containsExactly("" + (100 + writes), "7");
+    assertThat(shop.asked("wrong-row")).isEmpty();
+  }
+
   private static final String SALE = "update items set stock = stock - 1 where id = 1";
 
   @ParameterizedTest

@@ -124,7 +124,12 @@ public sealed interface Query extends Command {
   record CountDecisions(Selection selection, @Nullable String cursor) implements Query {}
 
   /** Answered with {@link Opens}. */
-  record ListOpen(Selection selection, Paging paging) implements Query {}
+  record ListOpen(Selection selection, Paging paging, @Nullable ObjectNode recast)
+      implements Query {
+    public ListOpen(Selection selection, Paging paging) {
+      this(selection, paging, null);
+    }
+  }
 
   /**
    * Those of the ids that are open. Answered with {@link Opens}.

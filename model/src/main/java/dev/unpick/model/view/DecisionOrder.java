@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     it, a keep or a word about an effect is refused wherever something else may have been shown
  * @param idempotencyKey makes a retry safe; the client fills it in
  * @param cascade with {@code undo} and a group: also undo each new member that this causes, until
- *     there is none. That is drafted as a plan, for an operator to apply
+ *     there is none. With {@code replace}, the same for an attached database's transactions. That
+ *     is drafted as a plan, for an operator to apply
  */
 public record DecisionOrder(
     String choice,

@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.decision.GroupKey;
 import dev.unpick.core.link.Frame;
@@ -10,9 +11,10 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Paging;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +33,13 @@ final class Cascade {
    *
    * @param lastClock the actions after it ran after the order's questions were read
    * @param spared those that were open already
+   * @param recast the input with which a database's transactions are replaced, or null to undo
    */
-  record Bounds(long lastClock, List<String> spared) {}
+  record Bounds(long lastClock, List<String> spared, @Nullable ObjectNode recast) {}
 
   private final long lastClock;
   private final Set<String> spared;
+  private final @Nullable ObjectNode recast;
   private final long room;
   private final Outputs post;
   private final long epoch;
@@ -45,13 +49,17 @@ final class Cascade {
   /** By partition, the question that it has yet to answer. */
   private final Map<Integer, Inquiry> unanswered = new TreeMap<>();
 
-  private final Set<String> found = new LinkedHashSet<>();
+  /** By id, the changes to its input. They are empty for an undo. */
+  private final Map<String, String> found = new LinkedHashMap<>();
+
   private long askedAt;
 
   Cascade(Repair plan, String group, Catalog catalog, Outputs post) {
     this.post = post;
-    Bounds bounds = plan.cascadeBounds.getOrDefault(group, new Bounds(Long.MAX_VALUE, List.of()));
+    Bounds bounds =
+        plan.cascadeBounds.getOrDefault(group, new Bounds(Long.MAX_VALUE, List.of(), null));
     lastClock = bounds.lastClock;
+    recast = bounds.recast;
     spared = new HashSet<>(bounds.spared);
     room = Math.clamp(Orders.MAX_RULINGS - plan.verdicts(), 0, MOST_PER_ROUND);
     epoch = plan.epoch();
@@ -87,13 +95,13 @@ final class Cascade {
     }
     answer.items().stream()
         .filter(open -> open.clock() <= lastClock && !spared.contains(open.id()))
-        .map(Query.Open::undoneTogether)
-        // A call that only this draft makes can take no order.
-        .filter(ids -> ids.stream().allMatch(id -> ActionId.parse(id).position().isLive()))
         .forEach(
-            ids -> {
-              if (found.size() + ids.size() <= room) {
-                found.addAll(ids);
+            open -> {
+              List<String> ids = recast == null ? open.undoneTogether() : List.of(open.id());
+              // A call that only this draft makes can take no order.
+              if (ids.stream().allMatch(id -> ActionId.parse(id).position().isLive())
+                  && found.size() + ids.size() <= room) {
+                ids.forEach(id -> found.put(id, Objects.requireNonNullElse(open.changes(), "")));
               }
             });
     if (answer.next() == null || found.size() >= room) {
@@ -105,15 +113,21 @@ final class Cascade {
     }
   }
 
-  /** A verdict to undo each that was found, as far as the plan has room. */
+  /** A verdict on each that was found, as far as the plan has room. */
   List<Ruling.Verdict> verdicts() {
-    return found.stream()
-        .map(id -> new Ruling.Verdict(ActionId.parse(id), Ruling.Choice.UNDO, "", 0))
+    return found.entrySet().stream()
+        .map(
+            it ->
+                new Ruling.Verdict(
+                    ActionId.parse(it.getKey()),
+                    recast == null ? Ruling.Choice.UNDO : Ruling.Choice.EDIT,
+                    it.getValue(),
+                    0))
         .toList();
   }
 
   private Inquiry inquiry(@Nullable String cursor) {
-    var question = new Query.ListOpen(selection, new Paging(cursor, Paging.MAX_LIMIT));
+    var question = new Query.ListOpen(selection, new Paging(cursor, Paging.MAX_LIMIT), recast);
     return new Inquiry(epoch, round, question, null);
   }
 

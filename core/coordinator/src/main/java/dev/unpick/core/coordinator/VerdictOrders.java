@@ -2,9 +2,11 @@ package dev.unpick.core.coordinator;
 
 import static dev.unpick.core.coordinator.Orders.require;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.decision.GroupKey;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
@@ -53,7 +55,13 @@ final class VerdictOrders {
       repair.cascades.add(cascade);
       repair.cascadeOrders.put(cascade, order);
       if (basis != null) {
-        repair.cascadeBounds.put(cascade, new Cascade.Bounds(basis.lastClock(), basis.spared()));
+        Ruling.Verdict first = command.verdicts().getFirst();
+        ObjectNode recast =
+            first.choice() == Ruling.Choice.EDIT
+                ? Json.read(first.input(), ObjectNode.class).retain("as")
+                : null;
+        repair.cascadeBounds.put(
+            cascade, new Cascade.Bounds(basis.lastClock(), basis.spared(), recast));
       }
     } else if (command.plan() == null) {
       repair.awaitsDefaults = true;

@@ -153,8 +153,12 @@ final class Deciding {
     require(
         !outside || order.plan() == null, "Outside effects are resolved after the plan is applied");
     require(
-        !cascades() || (choice.equals("undo") && order.group() != null),
-        "Only the undo of a group can cascade");
+        !cascades()
+            || (order.group() != null
+                && (choice.equals("undo")
+                    || (choice.equals("replace")
+                        && GroupKey.parse(order.group()).cause() == DecisionCause.WRONG_ROW))),
+        "Only the undo of a group can cascade, or the replacement of one that is wrong-row");
     if (cascades() && inbox.viewer.ownOnly()) {
       throw new Refusal(Problem.FORBIDDEN, "Only an operator follows a cascade");
     }

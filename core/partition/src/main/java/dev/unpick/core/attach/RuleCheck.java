@@ -1,6 +1,7 @@
 package dev.unpick.core.attach;
 
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Register;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.Derivation;
 import dev.unpick.model.attach.Evaluation;
@@ -13,6 +14,9 @@ import dev.unpick.model.attach.Ruled;
 import dev.unpick.model.attach.Shape;
 import dev.unpick.model.attach.Sources;
 import dev.unpick.model.attach.Sync;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -48,12 +52,23 @@ public final class RuleCheck {
   private final Children children;
   private final StrayRows strays;
 
+  /** The first entry that changed a table which rules name, or 0. */
+  private final Register<Long> firstUse;
+
   public RuleCheck(Parts parts, Traces traces, ExpiringTables expiring) {
     this.parts = parts;
     this.traces = traces;
+    firstUse =
+        parts
+            .staging()
+            .register(Spaces.ATTACHED, Tables.Attached.RULES_FIRST_USED, Codec.NUMBER, 0L);
     formers = new Formers(expiring);
     children = new Children(parts.staging());
     strays = new StrayRows(parts.staging(), traces, parts.rows());
+  }
+
+  public boolean isInUse() {
+    return firstUse.get() != 0;
   }
 
   public static Sources sourcesOf(Sync.Entry entry) {
@@ -189,6 +204,9 @@ public final class RuleCheck {
    */
   public void follow(Sync.Entry entry, boolean followed, long horizon) {
     var tables = new HashSet<>(sourcesOf(entry).tables());
+    if (!tables.isEmpty() && !isInUse()) {
+      firstUse.set(entry.number());
+    }
     List<RowChange> rows = entry.rows().stream().filter(row -> tables.contains(row.id())).toList();
     var before = new LinkedHashMap<RowName, @Nullable List<CellChange>>();
     rows.forEach(row -> before.put(row.row(), traces.held(row.row())));

@@ -169,7 +169,7 @@ public final class Reported {
 
   private boolean lacksEntriesOfUndos() {
     Progress at = stored.get();
-    return !at.detached && at.reached != null && at.number < at.reached.number();
+    return rules.isInUse() && !at.detached && at.reached != null && at.number < at.reached.number();
   }
 
   public void submit(long ticket, Command.Report report, long now) {
@@ -229,7 +229,9 @@ public final class Reported {
           .put(
               exposure.question(parts.service().name()),
               new ListEntry.Exposed(new ListEntry.Note(null, exposure.note()), wrong));
-      unexplained.search(exposure);
+      if (rules.isInUse()) {
+        unexplained.search(exposure);
+      }
     }
     for (Sync.Ended ended : sync.outcomes()) {
       steps.end(ended, now);

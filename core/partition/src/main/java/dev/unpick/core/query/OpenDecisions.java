@@ -1,5 +1,7 @@
 package dev.unpick.core.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.attach.TransactionParts;
 import dev.unpick.core.decision.DecisionCause;
@@ -66,10 +68,18 @@ final class OpenDecisions {
     return new Query.Counts(List.copyOf(counts.values()), next);
   }
 
-  Query.Opens list(Paging paging) {
+  /** With a recast, each transaction has the changes to its input for that. */
+  Query.Opens list(Paging paging, @Nullable ObjectNode recast) {
     var members = new ArrayList<Member>();
     String next = walk(paging.cursor(), paging.limit(), members);
-    return new Query.Opens(members.stream().map(Member::open).toList(), next);
+    List<Query.Open> open = members.stream().map(Member::open).toList();
+    return new Query.Opens(
+        recast == null
+            ? open
+            : open.stream()
+                .map(it -> recast(requireNonNull(open(ActionId.parse(it.id()).position())), recast))
+                .toList(),
+        next);
   }
 
   private @Nullable String walk(@Nullable String cursor, int limit, List<Member> members) {

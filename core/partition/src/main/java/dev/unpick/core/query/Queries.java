@@ -48,7 +48,7 @@ public final class Queries {
       case Query.CountDecisions count ->
           decisions(evidence, count.selection(), open -> open.count(count.cursor()));
       case Query.ListOpen list ->
-          decisions(evidence, list.selection(), open -> open.list(list.paging()));
+          decisions(evidence, list.selection(), open -> open.list(list.paging(), list.recast()));
       case Query.FindOpen find ->
           decisions(evidence, find.selection(), open -> open.find(find.ids(), find.patch()));
       case Query.ShowDecisions show ->
