@@ -1,5 +1,10 @@
 package dev.unpick.testkit;
 
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.testsupport.KnownBug;
+import dev.unpick.core.inspect.Viewer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
@@ -189,6 +194,29 @@ final class MovedEffectsTest {
     ann.call(REQUEST, new Request(desk(Twin.OTHER_PARTITION), 7, "C", 3));
     assertThat(unpick.revoke("other").settled()).isTrue();
     assertThat(seen()).containsExactly("SEND 2", "SEND 3");
+  }
+
+  /** The provider got nothing in the lost time, and the taker has no reason to speak up. */
+  @Test
+  void aBookingWhoseGiverHasLostTheHandoverIsNotVoided() {
+    agent.set(X, "x", 5L);
+    ann.call(REQUEST, new Request(desk(Twin.OTHER_PARTITION), 5, "B", 2));
+    ann.call(REQUEST, new Request("first", 10, "B", 2));
+    Group giver = unpick.cluster().partitionOf("travel", desk(Twin.OTHER_PARTITION));
+    Group.Point before = giver.point();
+    unpick.revoke("agent");
+    giver.resumeFrom(before);
+    giver.start();
+    unpick.advance(Duration.ofSeconds(5));
+    assertThat(seen()).containsExactly("SEND 2");
+
+    var operator = unpick.cluster().inspector(Viewer.operator("operator"));
+    for (DecisionGroup asked : operator.decisionGroups(DecisionFilter.OPEN)) {
+      operator.decide(DecisionOrder.ofGroup("send", "It stands", asked.id()).asSeen(asked.seen()));
+    }
+    unpick.advance(Duration.ofSeconds(5));
+
+    KnownBug.stillBreaks(() -> assertThat(unpick.receivers().standing(BOOKING)).hasSize(1));
   }
 
   @Test

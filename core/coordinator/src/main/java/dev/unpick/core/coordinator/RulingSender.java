@@ -101,7 +101,6 @@ final class RulingSender {
                 repair.redo.fromEpoch(),
                 withRedone().map(each -> new Directive.Redone(each.id, patchesOf(each))).toList(),
                 source.id,
-                repair.redo.mayHaveLeft(),
                 losses),
         relapsesIn(partition),
         withheld());

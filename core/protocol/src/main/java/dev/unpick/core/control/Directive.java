@@ -173,15 +173,13 @@ public record Directive(
    *
    * @param repairs in the order of publishing, with the brief's own last
    * @param givenBy the one whose verdicts the brief has
-   * @param mayHaveLeft whether the outside effects that it changes may have been sent before
    * @param lostAfter by partition, the actions that it may have lost
    */
-  @JsonIgnoreProperties("reinstates")
+  @JsonIgnoreProperties({"reinstates", "mayHaveLeft"})
   public record Redo(
       long fromEpoch,
       List<Redone> repairs,
       long givenBy,
-      boolean mayHaveLeft,
       @Nullable Losses lostAfter) {}
 
   /** A repair, and the patches that it makes or ends. */
