@@ -1,13 +1,9 @@
 package dev.unpick.testkit;
 
-import dev.unpick.model.view.DecisionOrder;
-import dev.unpick.model.view.DecisionFilter;
-import dev.unpick.model.view.DecisionGroup;
-import dev.unpick.testsupport.KnownBug;
-import dev.unpick.core.inspect.Viewer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
@@ -18,6 +14,9 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -25,6 +24,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

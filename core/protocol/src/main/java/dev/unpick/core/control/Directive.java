@@ -177,10 +177,7 @@ public record Directive(
    */
   @JsonIgnoreProperties({"reinstates", "mayHaveLeft"})
   public record Redo(
-      long fromEpoch,
-      List<Redone> repairs,
-      long givenBy,
-      @Nullable Losses lostAfter) {}
+      long fromEpoch, List<Redone> repairs, long givenBy, @Nullable Losses lostAfter) {}
 
   /** A repair, and the patches that it makes or ends. */
   @JsonIgnoreProperties("asked")
