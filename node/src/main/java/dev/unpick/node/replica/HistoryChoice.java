@@ -1,8 +1,8 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.model.Catalog;
-import dev.unpick.node.replica.Admin.Order;
-import dev.unpick.node.replica.Admin.Verb;
+import dev.unpick.node.replica.AdminMessages.Order;
+import dev.unpick.node.replica.AdminMessages.Verb;
 import dev.unpick.replication.Fork;
 import dev.unpick.replication.Resumption;
 import java.time.InstantSource;
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 final class HistoryChoice {
   private final IntFunction<CompletableFuture<Fork>> survey;
-  private final BiFunction<List<String>, Order, List<Admin.Result>> nodes;
+  private final BiFunction<List<String>, Order, List<AdminMessages.Result>> nodes;
   private final InstantSource clock;
 
   private record Forked(int group, Fork fork, String winner, List<String> losers) {}
@@ -32,7 +32,7 @@ final class HistoryChoice {
    */
   HistoryChoice(
       IntFunction<CompletableFuture<Fork>> survey,
-      BiFunction<List<String>, Order, List<Admin.Result>> nodes,
+      BiFunction<List<String>, Order, List<AdminMessages.Result>> nodes,
       InstantSource clock) {
     this.survey = survey;
     this.nodes = nodes;

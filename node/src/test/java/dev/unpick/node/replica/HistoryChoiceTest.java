@@ -27,13 +27,15 @@ class HistoryChoiceTest {
 
   private boolean isDiskFull;
 
-  private List<Admin.Result> tell(List<String> nodes, Admin.Order order) {
-    if (isDiskFull && order.verb() == Admin.Verb.WRITE_OUT) {
+  private List<AdminMessages.Result> tell(List<String> nodes, AdminMessages.Order order) {
+    if (isDiskFull && order.verb() == AdminMessages.Verb.WRITE_OUT) {
       throw new IllegalStateException("No space left on device");
     }
     nodes.forEach(node -> orders.add(order.verb() + " " + node + order.group()));
     return nodes.stream()
-        .map(node -> new Admin.Result(false, new Choice.Dropped(node, order.group(), 1, "file")))
+        .map(
+            node ->
+                new AdminMessages.Result(false, new Choice.Dropped(node, order.group(), 1, "file")))
         .toList();
   }
 
