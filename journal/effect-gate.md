@@ -57,6 +57,9 @@ On real nodes, one that had been dead through a deployment started without its c
 
 ## What stays
 
+- **Open.** A caller that was down while a plan was made can reach its callee before it reaches the coordinator. It still counts as absent, so the plan seems drafted past its call, and the effect leaves
+  (`CallsInAnOutageTest.norOneWhoseCallerReturns_andReachesItBeforeTheCoordinator`, expected to fail). To wait for absent partitions too would close it, but any late call's payment would then wait out an unrelated outage.
+  The exact fix is a late mark that names the first sender, and a directive that names the absent.
 - A leader that runs on, cut off from the coordinator alone, sends its own prompt effects. That looks like a coordinator that is down, and one outage would otherwise stop all payments.
 - A rollback of a partition and of the coordinator to snapshots, with no backup, is found only when a third group speaks.
 
