@@ -15,15 +15,23 @@ import dev.unpick.model.attach.Sync;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.QuestionItem;
 import dev.unpick.model.view.Why;
+import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.RepairText;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** What a rule explains is worked out again. Everything else stands. */
 class RulesTest extends WithRules {
@@ -395,6 +403,37 @@ class RulesTest extends WithRules {
     shop.revoke("bot");
     assertThat(shop.admin.texts("select pence from lines order by n"))
         .containsExactly("50.00", "12.50");
+  }
+
+  @Test
+  void checkTriesAFileBeforeAndAfterTheInstallation(@TempDir Path folder) throws Exception {
+    String url = server.newDatabase();
+    Path file =
+        Files.writeString(
+            folder.resolve("rules.yaml"), "\uFEFF" + ShopSql.RULES.replace("\n", "\r\n"));
+    try (var connection = DriverManager.getConnection(url)) {
+      var sql = new Sql(connection);
+      sql.script(ShopSql.SCHEMA + CATALOGUE);
+      assertThat(check("--db", url, "--rules=" + file)).contains("The rules fit the tables");
+      OnPostgres.install("shop", "--db", url);
+      sql.script(order("a", "tea"));
+      sql.script(ShopSql.agree("a"));
+    }
+    assertThat(check("--db", url, "--rules=" + file))
+        .contains("lines.pence: 1 of 1 (100%)", "bills.pence: there were none")
+        .contains("orders.total: 1 of 2 (50%). For example, a got 777, and the rule gives 100");
+    assertThat(check("--db", url, "--rules=" + file, "--json"))
+        .contains("\"explained\"", "\"obstacles\"");
+  }
+
+  private static String check(String... arguments) {
+    var out = new StringWriter();
+    assertThat(
+            new CommandLine(new AttachCommand.Check())
+                .setOut(new PrintWriter(out))
+                .execute(arguments))
+        .isZero();
+    return out.toString();
   }
 
   @Test

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.core.attach.Aftermath;
+import dev.unpick.core.attach.Baselines;
 import dev.unpick.core.attach.ConfirmedUndos;
 import dev.unpick.core.attach.ExpiringTables;
+import dev.unpick.core.attach.JournalPlaces;
 import dev.unpick.core.attach.Lag;
 import dev.unpick.core.attach.RuleCheck;
 import dev.unpick.core.attach.SentRows;
@@ -21,10 +23,8 @@ import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Timestamps;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Cells;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
-import dev.unpick.model.Quota;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
@@ -34,13 +34,10 @@ import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.attach.Attached;
-import dev.unpick.model.attach.CellChange;
-import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.attach.Exposure;
 import dev.unpick.model.attach.Objection;
 import dev.unpick.model.attach.Recast;
 import dev.unpick.model.attach.RowChange;
-import dev.unpick.model.attach.RowName;
 import dev.unpick.model.attach.Ruled;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
@@ -50,14 +47,12 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.CommitTime;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +67,6 @@ public final class Reported {
 
   /** The values of the transactions whose undos one answer hands out are noted in one batch. */
   private static final int UNDONE_CHARS = 4 << 20;
-
-  private static final int RECORDS_SEARCHED = 16;
 
   /** See {@link Sync} and {@link Synced} for the parts. The journal is 0 before the first. */
   private record Progress(
@@ -283,7 +276,7 @@ public final class Reported {
             .filter(entry -> entry.number() > stored.get().number)
             .takeWhile(entry -> isDue(entry, now))
             .toList();
-    List<RowChange> unknown = unknownIn(fresh);
+    List<RowChange> unknown = Baselines.unknownIn(fresh, parts.rows());
     if (!fresh.isEmpty() && !(unknown.isEmpty() && sync.tables().isEmpty())) {
       var baseline = new Attached.Baseline(Attached.KEY, sync.tables(), unknown);
       var origin = Origin.Request.reported(Attached.PRINCIPAL, List.of());
@@ -327,33 +320,6 @@ public final class Reported {
       return true;
     }
     return entry.micros() <= now;
-  }
-
-  /** The changes that are the first to meet some cell. */
-  private List<RowChange> unknownIn(List<Sync.Entry> entries) {
-    record Slot(RowName row, int number) {}
-    var met = new HashSet<Slot>();
-    var unknown = new ArrayList<RowChange>();
-    for (Sync.Entry entry : entries) {
-      var rows = new ArrayList<>(entry.principal().isEmpty() ? List.of() : entry.rows());
-      rows.addAll(RuleCheck.sourcesOf(entry).seen());
-      for (RowChange row : rows) {
-        boolean isNew = !page(row, 0).exists() && met.add(new Slot(row.row(), -1));
-        for (CellChange cell : row.cells()) {
-          isNew |=
-              met.add(new Slot(row.row(), cell.slot()))
-                  && !CellTable.isKnown(page(row, cell.slot()), cell.slot());
-        }
-        if (isNew) {
-          unknown.add(row);
-        }
-      }
-    }
-    return unknown;
-  }
-
-  private Cells page(RowChange row, int slot) {
-    return parts.rows().get(CellTable.Page.of(row.row(), slot).ref());
   }
 
   /** Makes the action of one transaction. */
@@ -519,7 +485,7 @@ public final class Reported {
             stored.get().micros,
             log.version(),
             sync.enforced() == log.version() ? null : aftermath.blocked(),
-            oldest(),
+            JournalPlaces.oldest(parts, stored.get().journal, repairs.standing().horizon()),
             taken,
             claim(now),
             stored.get().reached));
@@ -556,20 +522,5 @@ public final class Reported {
   private long claim(long now) {
     long origin = CommitTime.of(parts.staging().store()).origin();
     return requireNonNullElse(stored.get().claim, origin != 0 ? origin : now);
-  }
-
-  private long oldest() {
-    long horizon = repairs.standing().horizon();
-    if (horizon <= parts.history().firstClock()) {
-      return 0;
-    }
-    var quota = Quota.page(RECORDS_SEARCHED);
-    for (Action action : new Archive(parts.staging().store()).actions(horizon - 1, quota)) {
-      if (action.handler().equals(Attached.TRANSACTION)) {
-        Transaction first = Json.read(action.run().input(), Transaction.class);
-        return first.journal() == stored.get().journal ? first.number() : 0;
-      }
-    }
-    return 0;
   }
 }
