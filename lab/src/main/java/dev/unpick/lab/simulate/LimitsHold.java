@@ -39,6 +39,9 @@ final class LimitsHold implements Checker {
   /** False until the first commit, which may come amid a repair. */
   private boolean isWatched;
 
+  /** By partition, as of the last commit. */
+  private final Map<Integer, EffectViews> views = new HashMap<>();
+
   private record Listing(long repair, EffectId effect) {}
 
   LimitsHold(MemoryCluster cluster, Replicas replicas, Repairs repairs, Losses losses) {
@@ -50,6 +53,7 @@ final class LimitsHold implements Checker {
 
   @Override
   public void committed(int partition, Batch batch) {
+    views.clear();
     for (RepairView repair : repairs.views()) {
       followOwed(repair, partition);
       if (repair.needed() != null) {
@@ -102,10 +106,10 @@ final class LimitsHold implements Checker {
       if (isWatched && each.effect.action().partition() != partition) {
         continue;
       }
-      EffectViews views = viewsOf(each.effect.action().partition());
-      EffectView earlier = views.find(each.repair, each.effect);
-      EffectView own = views.find(repair.id(), each.effect);
-      if (earlier == null || (own == null && repair.settled())) {
+      EffectViews there = viewsOf(each.effect.action().partition());
+      EffectView earlier = there.find(each.repair, each.effect);
+      EffectView own = there.find(repair.id(), each.effect);
+      if (earlier == null || (own == null && !repairs.of(repair.id()).isOpen())) {
         open.remove(each);
       } else if (earlier.status() == Status.COMPENSATED) {
         open.remove(each);
@@ -123,10 +127,10 @@ final class LimitsHold implements Checker {
   private Set<Listing> owedBefore(RepairView repair) {
     var found = new HashSet<Listing>();
     for (Group partition : cluster.partitions()) {
-      EffectViews views = viewsOf(partition.number());
+      EffectViews there = viewsOf(partition.number());
       for (RepairView earlier : repairs.views()) {
         if (earlier.order() != 0 && earlier.order() < repair.order()) {
-          views.listed(earlier.id(), null, Integer.MAX_VALUE).stream()
+          there.listed(earlier.id(), null, Integer.MAX_VALUE).stream()
               .filter(it -> !isWatched || it.status() != Status.COMPENSATED)
               .forEach(it -> found.add(new Listing(earlier.id(), it.id())));
         }
@@ -136,7 +140,8 @@ final class LimitsHold implements Checker {
   }
 
   private EffectViews viewsOf(int partition) {
-    return Outbox.reading(cluster.group(partition).store(), cluster.catalog(), partition).views();
+    return views.computeIfAbsent(
+        partition, it -> Outbox.reading(cluster.group(it).store(), cluster.catalog(), it).views());
   }
 
   private long compensated(Group partition, RepairView repair) {
