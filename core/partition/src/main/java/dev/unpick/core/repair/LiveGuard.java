@@ -151,7 +151,7 @@ final class LiveGuard {
       return taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR;
     }
     boolean sealed =
-        sealsLaneOf(action) || meetsSeal(taint) || couldSpoilASwitch(action, run, taint);
+        sealsLaneOf(action) || meetsSeal(taint) || couldSpoilASwitch(action, run, taint, amended);
     boolean waits =
         attempt
                 .fence()
@@ -191,7 +191,7 @@ final class LiveGuard {
   }
 
   /** Once all drafts are final, the seal covers what is left. A refused request stays refused. */
-  private boolean couldSpoilASwitch(Action action, Run run, Taint taint) {
+  private boolean couldSpoilASwitch(Action action, Run run, Taint taint, boolean amended) {
     PartialSeal seal = publisher.partial().seal();
     SwitchGuard guard = publisher.partial().guard();
     if (!(seal.holds() || guard.isOn())
@@ -203,6 +203,7 @@ final class LiveGuard {
     boolean aboutToSwitch = key != null && key.status != null && seal.covers(key);
     boolean stops =
         (seal.covers(null) && guard.waitsForClearance(action, run, aboutToSwitch))
+            || (amended && guard.mayWriteWhatHasSwitched(action, run))
             || guard.couldSpoil(action, run, taint.hasMisread(), aboutToSwitch);
     if (stops && aboutToSwitch) {
       publisher.hurry(key);

@@ -174,6 +174,11 @@ final class SwitchGuard {
             || !limits.get().stream().allMatch(it -> it.reach.calls().include(flow.calls())));
   }
 
+  /** Under its own key. A call for which an amendment waits is replayed whatever it has read. */
+  boolean mayWriteWhatHasSwitched(Action action, Run run) {
+    return flowOf(action, run).writes().meets(of(action.key()).switched);
+  }
+
   /** Whether another seal could let a waiting action in, by a reach that knows of its reads. */
   boolean needsAnotherSeal(Action action, Run run, Outage outage) {
     Limit last = limits.get().getLast();
