@@ -123,6 +123,19 @@ class ResumedOutboxTest {
   }
 
   @Test
+  void whatWasBeingNettedIsAskedAbout() {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "9"));
+    rig.repair++;
+    rig.revise(id, null);
+    rig.commit();
+    rig.resume();
+
+    rig.finish();
+
+    assertOnlyAsked(Cause.MAYBE_SENT);
+  }
+
+  @Test
   void whatIsStillWithheldIsNotSentToFindOut() {
     EffectId id = rig.delivered(effect(CHARGE, "ann", "9"));
     rig.repair(id, null);
