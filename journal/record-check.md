@@ -62,3 +62,40 @@ In the fourth, the model expected a row before it was made, and took every `over
 
 **Refills.** A wiped node was killed three times while it was refilled, with a repair and a peer's restart in between. It kept what had arrived, and as the only survivor it gave the same rows.
 A history file that was damaged by hand after it had arrived and been checked was installed as it was. Like any later rot, it was found when it was read, and stopped the replica.
+
+## Following the manual of 0.7.0
+
+A second recorder has since taken the first one's place: three to nine nodes, several operators at once, money, limits and resumes. At 0.6.0 it failed on every seed, since it followed the manual of 0.5.0.
+[This patch](patches/record-check.patch) changes its rules. A model that wrote none of the engine made it.
+
+| The manual says | The rule now | Spoilt by |
+|---|---|---|
+| A sum that somebody has named stays | The operator names a higher one when it is refused. A repair that ends past every named sum is wrong (new) | `named` |
+| An action in doubt has the right values, but for those that its author cited | A quote keeps its first answer only if it cited the very value that it read | `quote` |
+| A take-back and a follow-up count against the first repair's approval | An approval may also be noted on that repair, once, with the same time and author | `again`, `elsewhere`, `later` |
+| Past a limit, a repair needs approval again, even after `done` | That is the one way back from `done`, and it must show a total past its limits. What is paid before the approval must fit them | `back`, `within`, `ahead` |
+| `repair.done` is told again after another approval | One id, and one more for each such wait | `retold` |
+| A relapse keeps its last released results | History says which requests are held with no results. Each must have been undone, be in doubt, and come from a repair that counts relapses. At a quiet point somebody must have kept it (new) | `held`, `unkept` |
+| `keep` and `leave` give `kept` | Nothing else does, and an action that is kept in doubt is not `re-executed` (new) | `unasked`, `unleft`, `keep`, `word` |
+| Money counts from what the receiver holds | Each of a cost's largest payments starts from a sum that the provider held, or was about to (new) | `holding` |
+| After a loss, a person says what the receiver holds | The operator answers `holding-unknown`, and about half of `maybe-sent`, with `holds` | The provider's books, as before |
+
+All 41 edits were caught, each by its own rule, in the record of seed 660234. `missing` now empties every quiet point's decisions, since the first may have none.
+
+| Seed | Settings | Writes | Repairs | Faults | Verdict as it ran |
+|---|---|---|---|---|---|
+| 917405 | The defaults | 11,930 | 287 | 21 | Wrong: an approval noted twice. That rule was not written yet |
+| 905677 | `SHAPE=split` | 12,286 | 263 | 21 | Right |
+| 527362 | `SHAPE=free` | 13,556 | 298 | 21 | Wrong: a later sale should have been rejected. An earlier sale was held as a relapse, and the model had no relapses |
+| 660234 | The defaults | 13,337 | 233 | 23 | Wrong: two bills. The new rule for held calls took a revision's offered input for that of its kept run |
+| 698164 | `SHAPE=split` | 13,959 | 218 | 23 | Right |
+| 839667 | `SHAPE=free` | 12,511 | 202 | 23 | Right |
+| 830326 | `SHAPE=split ISLAND=ord PHASES=2 SLOW=resume` | 8,646 | 149 | 13, with four resumes | Wrong: `repair.done` under four ids. Each resume had asked for a new approval, which the recorder saw only on the repairs that it paid for |
+| 745828 | The defaults | 13,491 | 272 | 26 | Right |
+
+No seed was run twice. All four failures were the checker's, and each of those records is right under the mended rule. For 527362 the hold had to be marked by hand, since it was not recorded yet.
+
+**Still not judged:** that every relapse *is* held, which `verify` checks; what a plan shows before it is applied; when the gate lets effects out; forks; and sign-on. After a resume, 117 effects were left with a person, and are not compared.
+No run had a call that was kept while held at another input, so that rule has not been exercised.
+
+**Read, and tried on the test kit.** A plan's forecast [went stale](one-source-for-figures.md#a-forecast-follows-the-outbox) in three more ways than the known one. Of seven sequences of outages and plans, [one passed the gate](effect-gate.md#what-stays).

@@ -224,13 +224,18 @@ final class PermitsTest {
     assertThat(shop.cents(shop.transfer)).containsExactly(200L);
   }
 
-  @Test
-  void aLimitCountsEffectsWhoseDoubtWasSettledAfterTheDraft() {
+  private RepairView planWithTwoTransfersInDoubt() {
     unpick.receivers().behave(shop.transfer, _ -> Outcome.unknown("No answer"));
     overcharge("transfer");
     shop.buy("ann", "tea", "transfer");
     RepairView plan = unpick.plan("bot");
     unpick.receivers().behave(shop.transfer, _ -> Outcome.done(""));
+    return plan;
+  }
+
+  @Test
+  void aLimitCountsEffectsWhoseDoubtWasSettledAfterTheDraft() {
+    RepairView plan = planWithTwoTransfersInDoubt();
     shop.answer("happened");
 
     assertThatThrownBy(() -> shop.apply("olga", plan, 1L, null))
@@ -240,11 +245,7 @@ final class PermitsTest {
 
   @Test
   void aLimitCountsEffectsWhoseDoubtWasSettledAfterTheApproval() {
-    unpick.receivers().behave(shop.transfer, _ -> Outcome.unknown("No answer"));
-    overcharge("transfer");
-    shop.buy("ann", "tea", "transfer");
-    RepairView plan = unpick.plan("bot");
-    unpick.receivers().behave(shop.transfer, _ -> Outcome.done(""));
+    RepairView plan = planWithTwoTransfersInDoubt();
     shop.apply("olga", plan, 1L, null);
 
     shop.answer("happened");
