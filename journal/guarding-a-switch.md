@@ -6,7 +6,7 @@ While a service is down, a field switches once no work so far can change it. A l
 ## Options
 
 1. **All or nothing.** Publish in an outage only if the absent service can reach no field of the others. Two lines, kept as [a patch](patches/outage-holds-all-or-nothing.patch).
-2. **Refuse that write,** retryably. Chosen, since it could be made sound.
+2. **Refuse that write,** retryably. Chosen, since it could be made sound by the argument below, and gives up far less.
 
 `lab simulate --outages --seeds 120 --seed 7001`, with `CellsSwitchWhole` made to allow only the recorded or the final value:
 
@@ -29,7 +29,7 @@ While a service is down, a field switches once no work so far can change it. A l
 
 In Tidewell no write waited for the outage. The generated applications have few keys, and there 6 of those 120 seeds had such a write under the first version.
 
-## The rule, and why it is sound
+## The rule, and the argument for it
 
 A partition stores the reach under which it has switched, and for each key the fields that have switched and those that its history shows to be held. An action **relies** on the absent if it reads a held field, or a value that is known to be wrong. It waits if it relies, and:
 
@@ -50,6 +50,14 @@ What it may write is then held too. By induction, every action that the absent s
 - A write can wait for a whole outage. Calls behind such a call wait too.
 - Where services are down in turn, an action that relies on one may only make the calls that each of them could have caused.
 - A repair that 0.6.0 had partly published in an outage has no guard for those fields.
+
+## Open
+
+Two of 710 fresh seeds of `--outages` fail `OutagesHoldUpLittle`, since a write waits for the whole outage: 24898271873 and 767110397252. None of them showed a third value.
+In the first, the write reads a wrong value that is outside the reach and has not switched. What it writes is outside the reach too, and no new seal adds that. The second was not traced.
+Letting it in would open a short window, until it is drafted, in which a reader of its writes is not known to rely. The fix would be to add its handler's writes to the next reach.
+
+Before the rule about amended calls, 250 fresh seeds had four failures, about two of them third values. That run was ended before it had printed its seeds, so we cannot say that this rule mends them.
 
 ## Checks
 
