@@ -106,8 +106,8 @@ final class Mirror {
     return failure.getMessage()
         + (isDenied(failure)
             ? "\n"
-                  + "The mirror's role must write every row. Where row security applies to it, give"
-                  + " it BYPASSRLS"
+                + "The mirror's role must write every row. Where row security applies to it, give"
+                + " it BYPASSRLS"
             : "");
   }
 

@@ -70,9 +70,9 @@ final class SideQuestions {
         "",
         action.origin() instanceof Origin.Request request && request.aheadMicros() > 0
             ? "Its database's clock was far ahead. The revocation selects it by that clock, and not"
-                  + " by Unpick's"
+                + " by Unpick's"
             : "The revocation does not select it, but it may have come after the order. Its"
-                  + " partition could not be reached then",
+                + " partition could not be reached then",
         seen,
         ruled.keeps(seen));
   }
