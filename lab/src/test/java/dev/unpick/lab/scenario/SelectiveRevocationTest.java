@@ -148,6 +148,8 @@ class SelectiveRevocationTest extends Scenario {
   void theMailOfASlipIsCorrectedOnce(boolean wasDown) {
     unpick.advance(Duration.ofMinutes(5));
     office("ann").skew(Duration.ofMinutes(-2));
+    // A leader whose clock has jumped sends nothing until the coordinator has answered it.
+    cluster.timeline().runFor(Duration.ofSeconds(2));
     if (wasDown) {
       office("ann").stop(0);
     }
@@ -156,7 +158,7 @@ class SelectiveRevocationTest extends Scenario {
     RepairView repair = unpick.order(new Control.Revoke(unpick.author(), List.of(lastHour), true));
     office("ann").start();
     a.call(Office.ORDER, order("ann", Office.MAIL));
-    assertThat(inbox("ann")).hasSize(1);
+    assertThat(inbox("ann")).hasSize(wasDown ? 0 : 1); // Nor does a new leader.
     silence.release();
     unpick.finish(repair);
 
