@@ -1,7 +1,7 @@
 # Guarding what has switched in an outage
 
 While a service is down, a field switches once no work so far can change it. A later write could rely on a value that waits for that service, and its replay could then change that field again
-([N2032](bugs/N2032-work-after-the-approval-shows-third-values.md)). Meanwhile the field was neither as recorded nor right. We had filed that as a limit.
+([N2032](bugs/N2032-live-work-and-a-third-value.md)). Meanwhile the field was neither as recorded nor right. We had filed that as a limit.
 
 ## Options
 

@@ -247,11 +247,9 @@ class ContractTest {
             query.add(name + "=" + values.get(name));
           }
         }
-        call(
-            operator,
-            operation.id(),
-            (operation.path().startsWith("/v1/actions") ? quote : repair) + query,
-            "");
+        String id = operation.path().startsWith("/v1/actions") ? quote : repair;
+        boolean isAttached = operation.path().startsWith("/v1/attached");
+        call(operator, operation.id(), (isAttached ? "db" : id) + query, "");
       }
     }
     call(
