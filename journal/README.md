@@ -138,3 +138,22 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 | [Reviews from the docs](strangers-review.md) | Three services written from the docs alone, a reading of the code, and every procedure in the docs |
 | [An incident from the manual](incident-trial.md) | 500 agents on a bad model, with an outage and kills, checked against the provider and the mail |
 | [Attaching PostgreSQL](attaching-postgres.md) | Triggers against logical decoding, four ways to undo, and a transaction as an action |
+
+## Since 0.6.0
+
+- [Repairing across a database's boundary](across-the-boundary.md)
+- [After a loss, ask what the receiver holds](ask-what-the-receiver-holds.md)
+- [Where an attached database's record can mean two things](doubts-in-attached-databases.md)
+- [A leader that may have missed something sends nothing](effect-gate.md)
+- [Guarding what has switched in an outage](guarding-a-switch.md)
+- [Holding only at released results](holding-at-released-results.md)
+- [Attaching without a superuser](hosted-databases.md)
+- [The log says how far a backup goes](late-and-damaged-objects.md)
+- [The engine's modules, and tests that run side by side](modules-and-quick-tests.md)
+- [One source for a repair's figures](one-source-for-figures.md)
+- [Only `deploy` changes what a deployed cluster runs](only-deploy-changes-jars.md)
+- [People's names and sessions](people-and-their-sessions.md)
+- [Refusing what can mean two things](refusing-what-can-mean-two-things.md)
+- [Two seeds that were right, but slow](slow-seeds.md)
+- [Routine upkeep of an attached database](upkeep-of-attached-databases.md)
+- [What replicas cannot know](what-replicas-cannot-know.md)
