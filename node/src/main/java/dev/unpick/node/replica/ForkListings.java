@@ -8,6 +8,7 @@ import java.io.Writer;
 import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 
@@ -33,7 +34,9 @@ final class ForkListings {
   Choice.Dropped writeOut(String node, RunningReplica replica, Predicate<Position> otherHas) {
     var dropped = new DroppedActions(replica.group(), actionsOf(replica), otherHas);
     long lastIndex = replica.log().status().last().index();
-    Path file = data.resolve("dropped/group-%d-at-%d.jsonl".formatted(replica.group(), lastIndex));
+    Path file =
+        data.resolve(
+            String.format(Locale.ROOT, "dropped/group-%d-at-%d.jsonl", replica.group(), lastIndex));
     var actions = new LongAdder();
     try {
       Path folder = Files.createDirectories(data.resolve("dropped"));

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.Settings;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
-import dev.unpick.model.view.EffectFilter;
-import dev.unpick.model.view.Page;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
@@ -115,9 +115,7 @@ final class RepairQuestionTest {
     assertThat(unpick.questions()).map(Question::kind).containsExactly(Question.Kind.ORDERS_STAND);
   }
 
-  /**
-   * The plan brings a sale's call back, and gives it another note. By its turn the sale is undone.
-   */
+  /** An order in the plan names an action that history lacks. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneThatHoldsEffectsLetsThemGoOnlyWhenItIsClosed(boolean stopped) {
@@ -125,13 +123,10 @@ final class RepairQuestionTest {
     depot.charge("bot", 5);
     unpick.as("till").call(Depot.PLACE, new Depot.Order("ann"));
     RepairView plan = unpick.plan("bot");
-    ActionId call =
-        Page.all(paging -> depot.operator.effects(plan.id(), EffectFilter.ALL, paging)).stream()
-            .map(each -> each.action().id())
-            .filter(id -> !id.position().isLive())
-            .findFirst()
-            .orElseThrow();
-    depot.plan(plan, Depot.change(call, "note", "second"));
+    var gone =
+        Ruling.Verdict.cancel(
+            new ActionId(1, Position.live(unpick.cluster().timeline().now() - 7, 1)));
+    unpick.order(new Control.Amend(unpick.author(), plan.id(), List.of(gone), false));
     unpick.revoke("till");
     Question missed = unpick.await(plan, RepairView.State.PLANNED).openQuestions().getFirst();
     assertThatThrownBy(() -> unpick.close(missed)).hasMessageContaining("may still change");
