@@ -180,3 +180,11 @@ Of 2,000 seeds from 79704965270, these failed.
 ## On 9059a1d5
 
 Of 1,500 seeds from 532105204507, 532105205715 failed `RelapsesAreCounted`. [The check was wrong](bugs/N2320-equal-results-taken-for-a-relapse.md).
+
+## On c9a8163f
+
+| Seed | Check | It says |
+|---|---|---|
+| 761319725752 | `RelapsesAreCounted` | [The check was wrong](bugs/relapse-check-and-overtaking.md) |
+| 222998726231 | `WorkIsLinear` | No answer is wrong: the oracle passes all three of its histories. Unrelated rows shift positions and numbers, so that history is another one, and its replay has a loop of 32 new calls that the short one lacks. Each call of such a chain takes a round and an entry of its own, about 5 KB of log. That is the known cost of deep chains, so the seed still fails |
+| 179679793361 | Not noted | It passes on c9a8163f with each of the five options and with none, and on 44460707. Nothing says what it once showed |

@@ -14,6 +14,11 @@ So no repair keeps numbers both dense and unique, and a program that works after
 | The draft's | The draft and all that depends on its number are made again. Under steady traffic the repair never ends |
 | None yet | A write that read nothing wrong waits for the rest of the repair |
 
+Those are all the cases while the draft holds a number. The other way is for no draft to hold one until its action is final.
+That is exact, but an action is final only once all before it have their real numbers, since any of them may decide whether it needs one. So each new number costs a round of all partitions, one after another.
+`app exchange` needs 18,400. Worse, live actions that read wrong values add to that chain. Once more than one of them a round needs a number, the frontier gains on the clock only while they are refused,
+and they are refused for the whole chain. That breaks the promise that live writes continue, to spare a gap which any undone action leaves anyway.
+
 **With no live action in between,** the last number could be handed back. That is not built. A waiting call runs with a draft's input, so a passing number can be in another service's record. Issuing it again would turn a gap into a double, and only uniqueness is promised.
 
 **Test.** `WhatRepairsLeaveTest.norDoesOneThatIsAppliedAtOnce` is expected to fail.
