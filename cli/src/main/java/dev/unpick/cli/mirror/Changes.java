@@ -53,8 +53,7 @@ final class Changes {
     String dependents = dependents(sql);
     long before = changedSoFar(sql, dependents);
     if (run(sql, dependents) < changedSoFar(sql, dependents) - before) {
-      throw new SQLException(
-          "A foreign key or a trigger would delete or change other mirrored rows", "23503");
+      throw new SQLException(Intrusions.REFUSAL, "23503");
     }
     requireMade(sql);
   }
@@ -67,9 +66,9 @@ final class Changes {
         """
         select from pg_class where oid = any (?::text[]::regclass[]) and (relhasrules or exists (
           select from pg_trigger
-          where tgrelid = pg_class.oid and tgname not in ('_recopy', '_recopy_row')))
+          where tgrelid = pg_class.oid and tgname <> all (?::text[])))
         """;
-    if (!exists(sql, hooks, List.of(steps.stream().map(Step::table).toList()))) {
+    if (!exists(sql, hooks, List.of(steps.stream().map(Step::table).toList(), Intrusions.TRIGGERS))) {
       return;
     }
     sql.run("set constraints all immediate"); // This fires the triggers that are deferred.
@@ -98,7 +97,9 @@ final class Changes {
         counts.add(add(deletion, Map.of(), steps, values));
         waits.put(deletion.table, counts.getLast() + " >= 0");
       } else {
+        sql.run("set local " + Intrusions.RULED + " = 'on'");
         alone += sql.run(deletion.text.apply(""), deletion.values.toArray());
+        sql.run("set local " + Intrusions.RULED + " = 'off'");
       }
     }
     for (Step upsert : upserts) {

@@ -7,19 +7,32 @@ import java.util.Set;
 
 /**
  * A restore without {@code --clean} loads old rows into the tables that stand, and changes nothing
- * else that a mirror could notice. So whoever else changes its rows clears the cursor.
+ * else that a mirror could notice. So whoever else changes its rows clears the cursor. If the
+ * mirror's own write sets off such a change, a new copy would do so again, and that write fails.
  */
 record Intrusions(Sql sql, String service) {
   /** For the mirror's own session. */
   static final String EXEMPTION = "set unpick.mirror = 'on'";
 
-  private static final String CLEAR =
-      "update unpick_mirror.services set cursor = null, copying = true where service = ";
+  /** A rule's writes are not nested, so this setting is on while a deletion can set one off. */
+  static final String RULED = "unpick.mirror_ruled";
+
+  static final List<String> TRIGGERS = List.of("_recopy", "_recopy_row", "_refuse", "_refuse_row");
+
+  static final String REFUSAL =
+      "A trigger or a rule, or a foreign key, would delete or change other mirrored rows";
+
+  private static final String BY_OTHERS =
+      "current_setting('unpick.mirror', true) is distinct from 'on'";
+
+  private static final String BY_SIDE_EFFECT =
+      "(pg_trigger_depth() > 0 or current_setting('%s', true) = 'on') and not (%s)"
+          .formatted(RULED, BY_OTHERS);
 
   /** Users may keep columns of their own. */
   private static final String IF_MIRRORED =
       """
-       and cursor is not null and (tg_op = 'DELETE' or exists (
+       and (tg_op <> 'UPDATE' or exists (
         select from jsonb_each_text(to_jsonb(old)) was join jsonb_each_text(to_jsonb(new)) changed using (key)
         where was.value is distinct from changed.value and (key = '_key' or tg_table_name || '.' || key = any (layout))))
       """;
@@ -31,11 +44,24 @@ record Intrusions(Sql sql, String service) {
   }
 
   void watch(String table) throws SQLException {
-    watch(table, "_recopy", "insert or truncate on " + table + " for each statement", "");
-    watch(table, "_recopy_row", "update or delete on " + table + " for each row", IF_MIRRORED);
+    String own = " where service = " + Sql.literal(service);
+    String clear = "update unpick_mirror.services set cursor = null, copying = true" + own;
+    watch(table, "_recopy", "insert or truncate on %s for each statement", BY_OTHERS, clear);
+    watch(
+        table,
+        "_recopy_row",
+        "update or delete on %s for each row",
+        BY_OTHERS,
+        clear + " and cursor is not null" + IF_MIRRORED);
+    // Changes counts the deletions.
+    String refuse =
+        "if exists (select from unpick_mirror.services%s) then raise foreign_key_violation using message = %s; end if"
+            .formatted(own + IF_MIRRORED, Sql.literal(REFUSAL));
+    watch(table, "_refuse", "truncate on %s for each statement", BY_SIDE_EFFECT, refuse);
+    watch(table, "_refuse_row", "insert or update on %s for each row", BY_SIDE_EFFECT, refuse);
   }
 
-  private void watch(String table, String name, String events, String condition)
+  private void watch(String table, String name, String events, String when, String action)
       throws SQLException {
     // In the service's schema, so that a dump of that alone is whole.
     String function = Sql.quote(service) + "." + name;
@@ -62,7 +88,7 @@ record Intrusions(Sql sql, String service) {
           end $$;
           revoke all on function %1$s() from public
           """
-              .formatted(function, CLEAR + Sql.literal(service) + condition));
+              .formatted(function, action));
     }
     List<String> state =
         sql.texts(
@@ -71,11 +97,8 @@ record Intrusions(Sql sql, String service) {
             name);
     if (state.isEmpty()) {
       sql.run(
-          """
-          create trigger %s after %s
-          when (current_setting('unpick.mirror', true) is distinct from 'on') execute function %s()
-          """
-              .formatted(name, events, function));
+          "create trigger %s after %s when (%s) execute function %s()"
+              .formatted(name, events.formatted(table), when, function));
     }
     if (!state.contains("A")) {
       sql.run("alter table %s enable always trigger %s".formatted(table, name));

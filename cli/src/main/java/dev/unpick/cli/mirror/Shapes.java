@@ -43,9 +43,9 @@ record Shapes(List<String> names, List<String> identities, List<String> columns)
         """
         select concat_ws(' ', '#trigger', tgrelid::oid, tgname, pg_trigger.xmin)
         from unnest(?::text[]) name join pg_trigger on tgrelid = to_regclass(name)
-        where tgname in ('_recopy', '_recopy_row')
+        where tgname = any (?::text[])
         """;
-    return sql.texts(query + " union all " + triggers, array, array);
+    return sql.texts(query + " union all " + triggers, array, array, Intrusions.TRIGGERS);
   }
 
   /** No write would notice the loss of a table whose rows do not change. */

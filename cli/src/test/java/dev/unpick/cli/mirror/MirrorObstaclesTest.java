@@ -82,6 +82,40 @@ class MirrorObstaclesTest extends MirrorFixture {
             "{\"_key\": \"tea\", \"sold\": 0, \"select\": \"right\"}");
   }
 
+  static Stream<String> changesOfOtherRows() {
+    String update = "update \"Shop\".secret set _key = 'other'";
+    String insert = "insert into \"Shop\".secret values ('other', 2000000000)";
+    String rule = "create rule obstacle as on delete to \"Shop\".order do also ";
+    return Stream.of(
+        trigger("after insert", update + "; return null;"),
+        trigger("before delete", insert + "; return old;"),
+        trigger("after delete", "truncate \"Shop\".secret; return null;"),
+        trigger(
+            "after insert",
+            "update \"Shop\".order set sold = 9 where _key = 'untouched'; return null;"),
+        rule + update,
+        rule + insert);
+  }
+
+  @ParameterizedTest
+  @MethodSource("changesOfOtherRows")
+  void norIfItWouldChangeARowThatTheFeedHasNotNamed(String make) throws Exception {
+    test.as("ann").insert(SECRET, "kept", Map.of());
+    test.as("ann").insert(THING, "untouched", Map.of());
+    mirrorAsOwner();
+    sql(make);
+    test.as("ann").insert(THING, "bun", Map.of());
+    test.revoke("bot");
+
+    assertThatThrownBy(this::mirror).hasMessageContaining("other mirrored rows");
+    assertThat(keys("secret")).containsExactly("kept");
+    assertThat(things()).contains("{\"_key\": \"untouched\", \"sold\": 0}");
+
+    sql("drop function if exists obstacle cascade; drop rule if exists obstacle on \"Shop\".order");
+    mirror();
+    assertThat(keys("order")).containsExactly("bun", "tea", "untouched");
+  }
+
   @Test
   void aRunningMirrorWaitsUntilItsRoleIsExemptFromRowSecurity() throws Exception {
     mirrorAsOwner();
