@@ -70,6 +70,11 @@ With rules, placing and billing orders ran at 0.66 of the rate of a plain databa
 With eight competing writers, 4 to 8 of 240 orders ended otherwise than a serial judge had them, and the repair's lists named each (`NightTest`).
 The first form of that test failed on an order that nothing named. An edit had run before its order was committed, and so had changed no row: the database was not serial there, with or without a repair.
 
+Later it failed once more, on the order `o1`. 160 runs with random pauses did not repeat that, but the three nights' requests explain it. In two of them the agent triples `o1`, and no race leaves that wrong.
+In the third the agent never touches `o1`, and a clerk's edit is next to its bill. A bill that reads before the edit commits is unexplained. It was listed only if `orders.total` had been wrong by then, and this early only prices had.
+That filter was the fault: it took an unexplained value to be made of its rule's sources. A total of "the catalogue price less 10" was missed in the same way, and there the agent's price did stay in it.
+Now each table's question lists every unexplained write from the time in which that table was wrong, and the filter is gone. `RuleTrapsTest` has both cases. A write can now be in several lists.
+
 ## Not done
 
 - `verify` still leaves attached transactions out, and says `incomplete`.

@@ -17,6 +17,8 @@ No name counts as a name, so a name that is set after the first write is refused
 `SET ROLE` is left alone: the principal is the role that logged in, and applications with row security switch roles inside transactions.
 
 `RESET ALL` clears the note, and older journals have such transactions already. So the adapter also asks before it undoes any transaction with several names. A packed transaction of 0.6.0 that began with no name cannot be told from one that had it all along.
+That release's packer kept one set of names for the transaction, left the empty name out, and deleted the inbox's rows. So both have the same bytes, and no later release can separate them.
+Asking about every named transaction of that time would give a person no more to go by. Each is undone whole, as 0.6.0 promised. What still waited in the inbox at the upgrade is asked about.
 The name is read when a statement ends, so one statement that changes it from row to row is all the last name's.
 
 A pool's transaction with one update took this much of its server process's time, in five alternating runs of 10,000 on a busy machine with PostgreSQL 15. The check's cost is within their noise.

@@ -68,7 +68,8 @@ final class Changes {
           select from pg_trigger
           where tgrelid = pg_class.oid and tgname <> all (?::text[])))
         """;
-    if (!exists(sql, hooks, List.of(steps.stream().map(Step::table).toList(), Intrusions.TRIGGERS))) {
+    if (!exists(
+        sql, hooks, List.of(steps.stream().map(Step::table).toList(), Intrusions.TRIGGERS))) {
       return;
     }
     sql.run("set constraints all immediate"); // This fires the triggers that are deferred.

@@ -89,6 +89,28 @@ class RuleTrapsTest extends WithRules {
     assertThat(groups()).isEmpty();
   }
 
+  @Test
+  void anUnexplainedValueIsListedThoughOnlyAnotherTableThanItsRulesWasWrong() throws Exception {
+    run("web", order("a", "jam"));
+    run("clerk", "update orders set total = (select pence from items where sku = 'tea') - 10");
+    shop.revoke("bot");
+    assertThat(total("a")).isEqualTo("290");
+    assertThat(listed("items")).anyMatch(it -> it.contains("orders.total of a"));
+  }
+
+  @Test
+  void soIsOneThatLostARaceBeforeAnyTotalWasWrong() throws Exception {
+    run("web", order("a", "jam"));
+    Sql slow = shop.connect("clerk");
+    slow.script("begin;" + ShopSql.oneMore("a"));
+    run("biller", ShopSql.bill("a"));
+    slow.script("commit");
+    run("web", order("b", "tea"));
+    shop.revoke("bot");
+    assertThat(paid()).isEqualTo(Map.of("a", 50L));
+    assertThat(listed("items")).anyMatch(it -> it.contains("bills.pence of a"));
+  }
+
   private static Sync later(Sync sync, Duration by) {
     var json = Json.MAPPER.<ObjectNode>valueToTree(sync);
     json.withArray("entries")

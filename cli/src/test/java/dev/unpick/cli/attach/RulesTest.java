@@ -13,7 +13,6 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.view.CellName;
-import dev.unpick.model.view.QuestionItem;
 import dev.unpick.model.view.Why;
 import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.CommandFailure;
@@ -233,14 +232,6 @@ class RulesTest extends WithRules {
     shop.revoke("bot");
     assertThat(total("a")).isEqualTo("60001");
     assertThat(listed("lines")).anyMatch(it -> it.contains("orders.total of a"));
-  }
-
-  private List<String> listed(String table) {
-    return shop.unpick.questions().stream()
-        .filter(it -> it.subject().equals("shop." + table))
-        .flatMap(it -> shop.unpick.listed(it).stream())
-        .map(QuestionItem::note)
-        .toList();
   }
 
   private static String basket(String order, int pence) {

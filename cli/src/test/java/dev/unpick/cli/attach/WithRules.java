@@ -15,6 +15,7 @@ import dev.unpick.model.attach.Attached;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.node.http.Schemas;
 import dev.unpick.postgres.Sql;
 import java.io.IOException;
@@ -93,6 +94,15 @@ abstract class WithRules extends OnPostgres {
       sizes.put(group.id().replace("wrong-row:shop:transaction:", ""), group.count());
     }
     return sizes;
+  }
+
+  /** What is under the question of who read a table. */
+  List<String> listed(String table) {
+    return shop.unpick.questions().stream()
+        .filter(it -> it.subject().equals("shop." + table))
+        .flatMap(it -> shop.unpick.listed(it).stream())
+        .map(QuestionItem::note)
+        .toList();
   }
 
   /** One round is enough, since a keep changes nothing that others have met. */

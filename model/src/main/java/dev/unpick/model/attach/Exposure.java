@@ -26,12 +26,6 @@ public record Exposure(
     return new Question.Key(repair, Question.Kind.UNSEEN_READERS, service + "." + table);
   }
 
-  /** Takes a {@code table.column}. */
-  public boolean covers(String column) {
-    return column.startsWith(table + ".")
-        && (columns.contains(WHOLE_ROWS) || columns.contains(column.substring(table.length() + 1)));
-  }
-
   public String note() {
     return "%s: wrong at times from %s to %s, in rows such as %s. These roles could read the table: %s"
         .formatted(

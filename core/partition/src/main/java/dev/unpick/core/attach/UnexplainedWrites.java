@@ -7,7 +7,6 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.attach.Derivation;
 import dev.unpick.model.attach.Exposure;
-import dev.unpick.model.attach.Rule;
 import dev.unpick.model.attach.Ruled;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
@@ -16,12 +15,10 @@ import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * The transactions that wrote a value which its rule does not explain. Nothing says what that was
- * made of, so a repair lists all of them from the time in which the rule's sources were wrong.
+ * made of, so a repair lists all of them from the time in which a table was wrong.
  */
 public final class UnexplainedWrites {
   private static final char TAG = Tables.Attached.UNEXPLAINED_WRITES;
@@ -32,10 +29,8 @@ public final class UnexplainedWrites {
    *
    * @param micros its action's time, which no other has
    * @param committedMicros the time that the database gave it
-   * @param sources as {@code table.column}
    */
-  private record Write(
-      long micros, long committedMicros, ActionId action, String note, List<String> sources) {}
+  private record Write(long micros, long committedMicros, ActionId action, String note) {}
 
   /** An exposure whose writes after a time are yet to be listed. */
   private record Search(Exposure exposure, long afterMicros) {}
@@ -76,11 +71,6 @@ public final class UnexplainedWrites {
     if (cells.isEmpty()) {
       return;
     }
-    var sources = new TreeSet<String>();
-    cells.stream()
-        .map(Derivation::rule)
-        .distinct()
-        .forEach(at -> addSources(ruled.rules().get(at), sources));
     Derivation first = cells.getFirst();
     String note =
         "No rule explains what it wrote to %s of %s%s. That stands"
@@ -91,16 +81,8 @@ public final class UnexplainedWrites {
     var id = new ActionId(parts.id(), action.position());
     byTime.put(
         JournalPlaces.of(0, action.wallMicros()),
-        new Write(action.wallMicros(), committedMicros, id, note, List.copyOf(sources)));
+        new Write(action.wallMicros(), committedMicros, id, note));
     count.set(count.get() + cells.size());
-  }
-
-  private static void addSources(Rule rule, Set<String> sources) {
-    for (Rule.Table table : rule.tables()) {
-      table.columns().forEach(it -> sources.add(table.name() + "." + it.name()));
-      String child = table.children() ? table.name() : rule.own().name();
-      table.link().forEach(it -> sources.add(child + "." + it.name()));
-    }
   }
 
   public void search(Exposure exposure) {
@@ -133,8 +115,7 @@ public final class UnexplainedWrites {
 
   private void list(Exposure exposure, List<Write> writes) {
     for (Write write : writes) {
-      if (write.committedMicros <= exposure.untilMicros()
-          && write.sources.stream().anyMatch(exposure::covers)) {
+      if (write.committedMicros <= exposure.untilMicros()) {
         Question.Key question = exposure.question(parts.service().name());
         parts.questions().add(question, write.action, write.note);
       }
