@@ -1,5 +1,7 @@
 # K113: Conversations that share a task hide a stale read from each other
 
+**Fixed in 0.7.0.** Such a write is saved, and awaits a decision: see [the decision](../doubt-in-a-shared-task.md). The rest of this file tells of 0.6.0.
+
 **Found** by a model that read the known issues. One conversation is refused and reads again. Another then writes from the old value, unasked.
 
 **Cause.** Without `Unpick-Task`, nothing in a request says whose it is.

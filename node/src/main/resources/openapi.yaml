@@ -188,7 +188,7 @@ paths:
   /v1/sign-on/finish:
     post:
       operationId: finishSignOn
-      summary: A token for eight hours, once the person has signed on
+      summary: A token, once the person has signed on, or for a renewal as the secret
       security: []
       requestBody:
         required: true

@@ -118,7 +118,7 @@ class McpCitingTest {
     Identity reader =
         Identity.of("f", Role.AGENT, Duration.ofHours(1)).withScope(Scope.parse("shop:read"));
     new Model(shop.token(reader), List.of()).readItem("fig");
-    var agent = new Model("f");
+    var agent = Model.stock("f");
     String write = agent.quote("f1");
 
     repair("fig");
@@ -127,18 +127,42 @@ class McpCitingTest {
   }
 
   @Test
-  void eachConversationThatSharesATaskIsToldOfAStaleRead() throws Exception {
+  void aPersonIsAskedAboutTheWritesOfASharedTaskThatHadAStaleRead() throws Exception {
     spoil("nut");
-    var one = new Model("g");
-    var other = new Model("g");
+    var one = Model.stock("g");
+    var other = Model.stock("g");
+    String earlier = one.quote("g0");
     one.readItem("nut");
     repair("nut");
-
     assertThat(other.quote("g1")).contains("stale-receipt");
     other.readItem("nut");
 
-    String write = one.quote("g2");
-    KnownBug.stillBreaks(() -> assertThat(write).contains("stale-receipt"));
+    List<String> writes = List.of(one.quote("g2"), other.quote("g1"));
+
+    assertThat(one.quote("g2")).isEqualTo(writes.getFirst());
+    assertThat(writes).noneMatch(it -> it.contains("stale-receipt"));
+    new Model("g").quote("g3");
+    Model.stock("g-other").quote("g4");
+    while (one.decisions().size() < 2) {
+      Thread.sleep(50);
+    }
+    assertThat(one.decisions()).containsExactlyInAnyOrderElementsOf(writes).doesNotContain(earlier);
+    for (JsonNode asked : one.call(0, "decisions_list", "").required("items")) {
+      assertThat(asked.toString()).contains("maybe-stale", "shop.items");
+      String id = asked.get("id").asText();
+      String answer =
+          "'id':'%s','seen':'%s','choice':'%s','reason':'r'"
+              .formatted(
+                  id, asked.get("seen").asText(), id.equals(writes.get(0)) ? "undo" : "keep");
+      assertThat(one.write("decisions_answer", answer)).doesNotContain("detail");
+    }
+    while (!one.decisions().isEmpty()) {
+      Thread.sleep(50);
+    }
+    assertThat(one.call(0, "sales-get", "'table':'quotes','key':'g1'").hasNonNull("fields"))
+        .isTrue();
+    assertThat(one.call(0, "sales-get", "'table':'quotes','key':'g2'").hasNonNull("fields"))
+        .isFalse();
   }
 
   @Test
@@ -487,7 +511,14 @@ class McpCitingTest {
   /** It reads through the second node, and writes through the first. */
   private record Model(String token, List<String> headers) {
     Model(String name, String... headers) {
-      this(shop.token(name, Role.AGENT), List.of(headers));
+      this(
+          shop.token(name, Role.AGENT),
+          headers.length == 0 ? List.of("Unpick-Task", "1") : List.of(headers));
+    }
+
+    /** Its client sends no header. */
+    static Model stock(String name) {
+      return new Model(shop.token(name, Role.AGENT), List.of());
     }
 
     JsonNode readItem(String key) throws Exception {

@@ -1,7 +1,7 @@
 package dev.unpick.oracle;
 
-import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Doubt.Cause;
+import dev.unpick.model.history.Ruling;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,22 +36,25 @@ final class Judge {
     }
     Judgement right = weigh(subject);
     Orders.Standing orders = orders(subject);
-    if (right.cause() == null && !right.run().isCancelled() && orders.isAsked()) {
-      Doubt asked = subject.recorded().standing().doubt();
-      boolean kept = asked != null && orders.keeps(asked.seen());
-      return new Judgement(
-          right.run(), Cause.RUN_LOST, kept, right.wouldSucceed(), right.executed());
-    }
-    if (right.cause() != null
-        || !right.run().isDone()
-        || right.run().changesNothing()
-        || orders.isReplaced()
-        || !rulings.mayHaveSlipped(subject.action())) {
+    if (right.cause() != null || right.run().isCancelled()) {
       return right;
     }
-    boolean kept = orders.keeps(subject.id().position().hash());
-    return new Judgement(
-        right.run(), Cause.MAYBE_SLIPPED, kept, right.wouldSucceed(), right.executed());
+    boolean mayHaveSlipped =
+        right.run().isDone()
+            && !right.run().changesNothing()
+            && !orders.isReplaced()
+            && rulings.mayHaveSlipped(subject.action());
+    Ruling.Verdict asking = orders.asking();
+    Cause cause = mayHaveSlipped ? Cause.MAYBE_SLIPPED : null;
+    long question = subject.id().position().hash();
+    if (asking != null && !(mayHaveSlipped && orders.keeps(asking.question()))) {
+      cause = asking.cause();
+      question = asking.question();
+    }
+    return cause == null
+        ? right
+        : new Judgement(
+            right.run(), cause, orders.keeps(question), right.wouldSucceed(), right.executed());
   }
 
   private Judgement weigh(Subject subject) {

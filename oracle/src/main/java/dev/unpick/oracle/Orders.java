@@ -8,6 +8,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Ruling.Choice;
@@ -188,9 +189,13 @@ final class Orders {
       return last(order -> order.reruns() && !order.is(Choice.ANSWERED)) >= 0;
     }
 
-    /** Whether a loss has put it to a person. */
-    boolean isAsked() {
-      return last(order -> order.is(Choice.ASK)) > last(Order::givesInput);
+    /** What has put it to a person. Whoever gives it an input vouches for what its author read. */
+    Ruling.@Nullable Verdict asking() {
+      int asked = last(order -> order.is(Choice.ASK));
+      Ruling.Verdict verdict = asked > last(Order::givesInput) ? orders.get(asked).verdict : null;
+      return verdict != null && verdict.cause() == Doubt.Cause.MAYBE_STALE && isReplaced()
+          ? null
+          : verdict;
     }
 
     boolean isLetRun() {

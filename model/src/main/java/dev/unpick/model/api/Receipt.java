@@ -31,6 +31,7 @@ public record Receipt(
     long leader,
     long batch) {
   private static final int FORMAT = 1;
+  private static final long OVERTAKEN = -2;
 
   /**
    * Stands in for one that the node cannot verify. A partition of any release finds it too old, but
@@ -75,6 +76,18 @@ public record Receipt(
         suspect,
         leader,
         batch);
+  }
+
+  /**
+   * Says of a write that it may rest on this read, which a repair has changed. Only a node makes
+   * one. The write is saved, and a person is asked about it.
+   */
+  public Receipt overtaken() {
+    return new Receipt(partition, row, clock, 0, Cells.EMPTY, OVERTAKEN, true);
+  }
+
+  public boolean isOvertaken() {
+    return repaired == OVERTAKEN;
   }
 
   public Reads.Remote citation() {

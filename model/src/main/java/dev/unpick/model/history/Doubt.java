@@ -58,11 +58,13 @@ public record Doubt(
     /**
      * It is an attached database's transaction that met a wrong row. Its replay's results count.
      */
-    WRONG_ROW;
+    WRONG_ROW,
+    /** Its author may not have been told of a repair. Its replay's results count. */
+    MAYBE_STALE;
 
     /** Whether the action is replayed as if nothing were asked. */
     public boolean isAside() {
-      return this == MAYBE_SLIPPED || this == RUN_LOST || this == WRONG_ROW;
+      return this == MAYBE_SLIPPED || this == RUN_LOST || this == WRONG_ROW || this == MAYBE_STALE;
     }
   }
 

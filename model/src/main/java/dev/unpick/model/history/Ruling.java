@@ -353,6 +353,21 @@ public sealed interface Ruling {
       return new Verdict(action, Choice.ASK, why, 0);
     }
 
+    /** For a write that may rest on a read which a repair had changed. */
+    public static Verdict askIfStale(ActionId action, String why) {
+      return new Verdict(action, Choice.ASK, why, 1);
+    }
+
+    /** For one that asks: the {@link Doubt#seen} that a keep must have. */
+    public long question() {
+      return action.position().hash() + seen;
+    }
+
+    /** For one that asks. */
+    public Doubt.Cause cause() {
+      return seen == 0 ? Doubt.Cause.RUN_LOST : Doubt.Cause.MAYBE_STALE;
+    }
+
     /**
      * For a call or a posting whose sender is lost. No revocation could reach it, and the client's
      * retry would make it again.
@@ -430,7 +445,7 @@ public sealed interface Ruling {
      * Goes with an answer, in a log only. Its input names an earlier one, which was revoked then.
      */
     OVERRULE,
-    /** Has a person asked about an action that a loss has touched. Its input says why. */
+    /** Has a person asked about an action. Its input says why. */
     ASK
   }
 }

@@ -31,4 +31,9 @@ record Agent(Identity identity, @Nullable String task) {
     return new Agent(
         identity, cite == null ? ReadSetCommand.taskOf(identity.principal(), task) : null);
   }
+
+  /** A task with no name has all of its principal's conversations. */
+  static boolean isShared(String task) {
+    return task.equals(ReadSetCommand.taskOf(ReadSetCommand.principalOf(task), ""));
+  }
 }

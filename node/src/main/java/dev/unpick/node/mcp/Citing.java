@@ -1,6 +1,7 @@
 package dev.unpick.node.mcp;
 
 import static dev.unpick.node.http.ReceiptChecks.isStale;
+import static java.util.function.Predicate.not;
 
 import dev.unpick.client.RefusedException;
 import dev.unpick.model.ActionId;
@@ -53,6 +54,7 @@ final class Citing {
   private final ReadSetQuorum readSets;
   private final ReceiptChecks checks;
   private final Bundler bundler;
+  private final OvertakenReads overtaken;
   private final ReadsInMemory memory =
       new ReadsInMemory(HeapShare.CITED_READS.of(Runtime.getRuntime().maxMemory()));
 
@@ -64,6 +66,7 @@ final class Citing {
     this.groups = groups;
     readSets = new ReadSetQuorum(catalog, groups);
     bundler = new Bundler(catalog, groups, readSets);
+    overtaken = new OvertakenReads(readSets);
     checks = new ReceiptChecks(catalog, groups);
   }
 
@@ -242,7 +245,13 @@ final class Citing {
     return memory.using(
         identity.principal(),
         () -> readSets.list(task),
-        reads -> write(identity, task, new ArrayList<>(reads), group, write));
+        reads ->
+            write(
+                identity,
+                task,
+                new ArrayList<>(reads),
+                group,
+                write.citing(overtaken.of(task, this::isCitable))));
   }
 
   private Reply write(
@@ -264,7 +273,9 @@ final class Citing {
       return obstacle;
     }
     List<Read> stale = staleAmong(reads, write.caller());
-    if (stale.isEmpty() && !new HashSet<>(receipts(reads)).containsAll(write.receipts())) {
+    if (stale.isEmpty()
+        && write.receipts().stream()
+            .anyMatch(it -> !it.isOvertaken() && !receipts(reads).contains(it))) {
       return reply;
     }
     if (obstacle == null && asksAgain(task, group, write, stale)) {
@@ -276,6 +287,7 @@ final class Citing {
       }
       return again;
     }
+    overtaken.note(task, stale.stream().filter(not(uncitable(reads)::contains)).toList());
     // A partition whose clock is ahead can refuse reads that their own sources find right.
     stale = stale.isEmpty() ? reads : stale;
     readSets.change(new ReadSetCommand.MarkStale(task, ids(stale)));
@@ -310,6 +322,10 @@ final class Citing {
                     || !catalog.hasTable(read.receipt().partition(), read.receipt().row().table())
                     || (expired && now - read.micros() > LIFETIME_MICROS / 2))
         .toList();
+  }
+
+  private boolean isCitable(Read read) {
+    return uncitable(List.of(read)).isEmpty();
   }
 
   private List<Read> staleAmong(List<Read> reads, Caller reader) {

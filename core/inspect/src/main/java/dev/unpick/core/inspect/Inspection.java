@@ -112,8 +112,7 @@ public final class Inspection implements Inspector {
     var records = new ArrayList<DecisionRecord>();
     for (Reply.Verdicts.Given given : page.items()) {
       Ruling.Verdict verdict = given.verdict();
-      JsonNode input =
-          verdict.input().isEmpty() ? null : Json.read(verdict.input(), JsonNode.class);
+      JsonNode input = verdict.input().isEmpty() ? null : Json.treeOrText(verdict.input());
       records.add(
           new DecisionRecord(repair, verdict.action(), verdict.word(), input, given.order()));
     }
@@ -221,14 +220,16 @@ public final class Inspection implements Inspector {
     Question question = key.among(partitions.repair(key.repair()).questions());
     var passes = new ArrayList<>(question.likely() == 0 ? List.<Integer>of() : question.groups());
     question.groups().forEach(group -> passes.add(SECOND_PASS + group));
-    return partitions.page(
-        passes,
-        paging,
-        (pass, part) ->
-            partitions.ask(
-                pass % SECOND_PASS,
-                new Query.ListItems(key, pass < SECOND_PASS, part),
-                Query.Items.class));
+    Page<QuestionItem> page =
+        partitions.page(
+            passes,
+            paging,
+            (pass, part) ->
+                partitions.ask(
+                    pass % SECOND_PASS,
+                    new Query.ListItems(key, pass < SECOND_PASS, part),
+                    Query.Items.class));
+    return UnseenReaders.addTo(page, partitions);
   }
 
   @Override

@@ -35,11 +35,16 @@ final class Principals {
   }
 
   List<PrincipalShare> busiest(String nameContains, TimeRange range) {
+    return gathering.wholeOrThrow(sampled(nameContains, range, partitions.all()));
+  }
+
+  /** It leaves out the partitions that do not answer. */
+  List<PrincipalShare> sampled(String nameContains, TimeRange range, List<Integer> among) {
     var samples = new ArrayList<Query.Sample>();
     // In an outage the others have more to do, and a rough answer must come soon.
     for (int round = 0; round < SAMPLING_ROUNDS && gathering.isWhole(); round++) {
       var query = new Query.SampleRequests(nameContains, range, round);
-      samples.addAll(gathering.askEach(partitions.all(), query, Query.Sample.class).values());
+      samples.addAll(gathering.askEach(among, query, Query.Sample.class).values());
     }
     double requests =
         samples.stream().mapToDouble(each -> each.requestShare() * each.actions()).sum();
@@ -50,14 +55,12 @@ final class Principals {
         byName.merge(seen.principal(), seen.times(weight), PrincipalShare::plus);
       }
     }
-    return gathering.wholeOrThrow(
-        byName.values().stream()
-            .sorted(
-                Comparator.comparing(
-                        (PrincipalShare each) -> !each.principal().equals(nameContains))
-                    .thenComparingDouble(each -> -each.share()))
-            .limit(MOST_PRINCIPALS)
-            .toList());
+    return byName.values().stream()
+        .sorted(
+            Comparator.comparing((PrincipalShare each) -> !each.principal().equals(nameContains))
+                .thenComparingDouble(each -> -each.share()))
+        .limit(MOST_PRINCIPALS)
+        .toList();
   }
 
   Activity activity(String principal, TimeRange range, int buckets) {

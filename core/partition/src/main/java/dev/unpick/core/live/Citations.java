@@ -26,6 +26,9 @@ final class Citations {
   @Nullable List<Reads.Remote> check(List<Receipt> receipts, Run run, Lookups.Reader reader) {
     var citations = new LinkedHashSet<Reads.Remote>();
     for (Receipt receipt : receipts) {
+      if (receipt.isOvertaken()) {
+        continue;
+      }
       long mask = dependedOn(receipt, run);
       Reads.Remote citation = receipt.citation().with(mask, receipt.values().only(mask));
       if (citations.add(citation) && !lookups.isCovered(receipt)) {

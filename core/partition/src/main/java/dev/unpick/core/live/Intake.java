@@ -107,7 +107,8 @@ final class Intake {
   private void checkReceipts(List<Receipt> receipts, long oldest) {
     List<Reply.Stale> expired =
         IntStream.range(0, receipts.size())
-            .filter(index -> receipts.get(index).clock() < oldest)
+            .filter(
+                index -> receipts.get(index).clock() < oldest && !receipts.get(index).isOvertaken())
             .mapToObj(index -> new Reply.Stale(index, null))
             .toList();
     if (!expired.isEmpty()) {

@@ -17,6 +17,7 @@ import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -45,6 +46,7 @@ public final class Requests {
   private final Lookups lookups;
   private final Runner runner;
   private final Predicate<String> isBlocked;
+  private final Consumer<Ruling.Verdict> followUps;
 
   /** Those that wait for a look-up, by their deadlines. */
   private final Set<Pending> waiting = new LinkedHashSet<>();
@@ -81,7 +83,12 @@ public final class Requests {
   }
 
   public Requests(
-      Parts parts, Repairs repairs, Lookups lookups, Runner runner, Predicate<String> isBlocked) {
+      Parts parts,
+      Repairs repairs,
+      Lookups lookups,
+      Runner runner,
+      Predicate<String> isBlocked,
+      Consumer<Ruling.Verdict> followUps) {
     this.parts = parts;
     this.intake = new Intake(parts);
     this.keys = new KeyLifetime(parts.staging(), parts.clock());
@@ -89,6 +96,7 @@ public final class Requests {
     this.lookups = lookups;
     this.runner = runner;
     this.isBlocked = isBlocked;
+    this.followUps = followUps;
   }
 
   /** It runs {@code again} if it may have run before, in a history that is lost. */
@@ -142,8 +150,10 @@ public final class Requests {
     if (reply == null) {
       reply =
           switch (run(request, now)) {
-            case Runner.Committed(Action action) ->
-                answer(action, request.arrival, request.task, false);
+            case Runner.Committed(Action action) -> {
+              askIfStale(action, request.task);
+              yield answer(action, request.arrival, request.task, false);
+            }
             case Runner.Refused refused -> Reply.refuse(refused.problem(), refused.detail());
             case Runner.Fetching _ -> null;
           };
@@ -161,6 +171,21 @@ public final class Requests {
         waiting.remove(request);
       }
       request.client.accept(reply);
+    }
+  }
+
+  /** The question commits with the write. */
+  private void askIfStale(Action action, Runner.Task task) {
+    for (Receipt read : task.receipts()) {
+      if (read.isOvertaken() && action.run().isDone() && !action.run().changesNothing()) {
+        String why =
+            "Its task had read %s before a repair. It was told, but may be several conversations"
+                .formatted(
+                    parts.catalog().ofPartition(read.partition()).cellName(read.row().table(), 0));
+        followUps.accept(
+            Ruling.Verdict.askIfStale(new ActionId(parts.id(), action.position()), why));
+        return;
+      }
     }
   }
 

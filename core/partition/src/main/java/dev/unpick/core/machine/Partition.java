@@ -116,7 +116,9 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
         new CoordinatorClient(parts, reported, repairs, outbox, recovery, lastRestore, gate);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, lostCalls);
     sentCalls = new SentCalls(parts);
-    requests = new Requests(parts, repairs, lookups, runner, coordinatorClient::isBlocked);
+    requests =
+        new Requests(
+            parts, repairs, lookups, runner, coordinatorClient::isBlocked, this::requestVerdict);
     reposts =
         new Reposts(
             parts.history(),
@@ -200,7 +202,8 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
               () -> lastRestore.submit(restore, show -> outbox.unsure(show.after(), show.limit())));
       case Query query -> ask(ticket, query, now);
       case OutboxCommand.Resolve order
-          when coordinatorClient.isBlocked(order.author().principal()) ->
+          when Caller.namesOf(order.author().principal()).stream()
+              .anyMatch(coordinatorClient::isBlocked) ->
           respond(
               ticket,
               () -> Reply.refuse(Problem.REVOKED, order.author().principal() + " is revoked"));

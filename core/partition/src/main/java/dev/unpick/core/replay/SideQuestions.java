@@ -26,16 +26,19 @@ final class SideQuestions {
 
   /** The question about an action with a run, if one is due. */
   static @Nullable Doubt question(ReplayContext replayContext, Run run) {
-
-    Doubt slip = slip(replayContext.action, run, replayContext.ruled, replayContext.setting);
-    if (slip != null || run.isCancelled()) {
-      return slip;
+    if (run.isCancelled()) {
+      return null;
     }
-    if (replayContext.action.isReported()) {
+    Doubt slip = slip(replayContext.action, run, replayContext.ruled, replayContext.setting);
+    if (slip == null && replayContext.action.isReported()) {
       return Objection.doubt(replayContext.action, run, replayContext.ruled::keeps);
     }
-    Doubt lost = lostRun(replayContext.orders.after(), replayContext.ruled);
-    return lost != null ? lost : fixByHand(replayContext.stored, replayContext.ruled);
+    // A keep of one question answers no other.
+    Doubt asked = asked(replayContext.orders.after(), replayContext.ruled);
+    if (asked != null && (slip == null || !asked.kept())) {
+      return asked;
+    }
+    return slip != null ? slip : fixByHand(replayContext.stored, replayContext.ruled);
   }
 
   /** Only release 0.4.0 began such a question. It outlasts replays, and so does a keep of it. */
@@ -77,7 +80,7 @@ final class SideQuestions {
         ruled.keeps(seen));
   }
 
-  private static @Nullable Doubt lostRun(VerdictLog log, Ruled ruled) {
+  private static @Nullable Doubt asked(VerdictLog log, Ruled ruled) {
     Ruling.Verdict asked =
         log.inForce().stream()
             .map(VerdictLog.Entry::verdict)
@@ -87,7 +90,7 @@ final class SideQuestions {
     if (asked == null || ruled.isReplaced()) {
       return null;
     }
-    long seen = asked.action().position().hash();
-    return new Doubt(Doubt.Cause.RUN_LOST, "", asked.input(), seen, ruled.keeps(seen));
+    long seen = asked.question();
+    return new Doubt(asked.cause(), "", asked.input(), seen, ruled.keeps(seen));
   }
 }

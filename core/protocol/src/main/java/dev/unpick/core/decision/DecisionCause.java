@@ -23,6 +23,7 @@ public enum DecisionCause {
   RUN_LOST("A resume or a restore has lost its first run, or what sent it"),
   READ_LOST("Looked up %s, and a resume or a restore has lost that write"),
   WRONG_ROW("May rest on %s, which was wrong"),
+  MAYBE_STALE("May rest on a read that had been repaired, since its task is shared"),
 
   LATE("Should have gone out, but it is now late"),
   NO_COMPENSATION("Went out wrong, and cannot be taken back automatically"),
@@ -163,7 +164,7 @@ public enum DecisionCause {
   public List<Option> options() {
     return switch (this) {
       case CITED_READ_CHANGED, FACT_CHANGED -> List.of(KEEP, UNDO, REPLACE, RERUN);
-      case NOW_REJECTED, FIXED_BY_HAND, RUN_LOST -> List.of(KEEP, UNDO, REPLACE);
+      case NOW_REJECTED, FIXED_BY_HAND, RUN_LOST, MAYBE_STALE -> List.of(KEEP, UNDO, REPLACE);
       case NOW_THROWS, CALL_FAILED -> List.of(KEEP, UNDO, REPLACE, RUN_AGAIN);
       case WRONG_ROW -> List.of(KEEP_WRITTEN, UNDO, RECAST);
 
