@@ -79,5 +79,4 @@ Now each table's question lists every unexplained write from the time in which t
 
 - `verify` still leaves attached transactions out, and says `incomplete`.
 - A value that another writer changed between its read and the commit is unexplained. The benchmark's live writers compete only for stock.
-- `unseen-readers` does not yet name the clients that invoked the services while a table was wrong. [A patch](patches/unseen-readers-list-the-services-clients.patch) adds a sample of them, with its test and its lines of the manual. It passes, and only has to be applied.
 - The untraced status names tables. Their columns are only in the question's list.

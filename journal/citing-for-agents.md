@@ -14,7 +14,7 @@ pass something, and not the right thing. So the cluster has to remember reads it
 | At the source, and matched to later writes by the repair | Writes pay nothing, but it is a new kind of dependency for the engine and the oracle, and no write could be refused as stale. |
 | In three groups, of which any two will do | Chosen. To the engine, a write just has more receipts. |
 
-A task's reads are a set, and the union of two copies has every read that two took. Removals need no agreement: a copy that missed one brings a read back, which costs one more refusal at worst.
+A task's reads are a set, and the union of two copies has every read that two took. Removals need no agreement: a copy that missed one brings a read back, which costs one more refusal at worst ([since mended](#a-read-that-comes-back)).
 The groups are the coordinator and a partition of each of the first two services, since those stay the same as services are added. Only the second service's arrival swaps one.
 A read is then missed only if the coordinator was away at the read, and the first service is away at the write. The coordinator takes every note, so it bounds MCP's rate; that bound was not reached.
 
@@ -64,3 +64,17 @@ Two conversations that share a principal and send no header can still hide a sta
 Reads with a read-only token were at first not noted. A harness that read with one token and wrote with another then cited nothing, so now only the role counts.
 
 Once, a node of three was killed under 72 agents, and restarted. All 52 wrong writes of 2,880 were listed. Neither the simulator nor `lab faults` speaks MCP.
+
+## A read that comes back
+
+Just after a restart, an agent did what a refusal asked, and was refused again. One of the three groups had no leader yet, so it missed the mark or the
+removal, and was then one of the two that listed the task. Nothing was saved wrongly. A test that keeps one group away shows it each time.
+
+| Option (argued) | Against it |
+|---|---|
+| Wait for all three at a mark or a removal | An outage slows each refusal, and the read still comes back afterwards |
+| Leave out what only one of three groups has | A bundle that reached one group, and a read that it replaced there, would both be left out |
+| Each group notes what it drops | A removal that was sent before the refusal, and arrives late, would count for all three |
+| The node notes what its quorum has dropped, and looks there before it refuses | Chosen. Only a refusal and a removal pay, one round trip each |
+
+A gap has no identity, so one that comes back still costs a second refusal.

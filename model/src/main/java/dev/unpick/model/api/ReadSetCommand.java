@@ -88,8 +88,14 @@ public sealed interface ReadSetCommand extends Command {
   /** Marks the reads that the agent is about to be told are stale. */
   record MarkStale(String task, List<Long> ids) implements ReadSetCommand {}
 
-  /** Drops the marked reads of some sources, if they have no cells outside a mask. */
+  /**
+   * Drops the marked reads of some sources, if they have no cells outside a mask. A {@link
+   * Reply.ReadSet} has those, if there were any.
+   */
   record DropStale(String task, Set<Long> sources, long mask) implements ReadSetCommand {}
+
+  /** Drops reads that another group has dropped. */
+  record Forget(String task, List<Long> ids) implements ReadSetCommand {}
 
   /** Answered with {@link Reply.ReadSet}. */
   record ListReads(String task) implements ReadSetCommand {}

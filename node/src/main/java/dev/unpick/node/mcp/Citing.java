@@ -122,7 +122,7 @@ final class Citing {
       boolean isWhole =
           command instanceof Command.Get get
               && (get.fields().isEmpty() || !receipt.values().exists());
-      if (readSets.add(
+      if (readSets.change(
           new ReadSetCommand.DropStale(
               task, Set.of(read.source()), isWhole ? Cells.ALL : receipt.mask()),
           new ReadSetCommand.AddRead(task, read, List.of()))) {
@@ -273,6 +273,9 @@ final class Citing {
       return obstacle;
     }
     List<Read> stale = staleAmong(reads, write.caller());
+    if (reads.removeAll(readSets.forgetDropped(task, stale))) {
+      return write(identity, task, reads, group, write);
+    }
     if (stale.isEmpty()
         && write.receipts().stream()
             .anyMatch(it -> !it.isOvertaken() && !receipts(reads).contains(it))) {

@@ -134,9 +134,15 @@ public final class ReadSets {
       }
       case ReadSetCommand.MarkStale(String name, List<Long> ids) when task != null ->
           tasks.put(name, task.marking(ids));
-      case ReadSetCommand.DropStale drop when task != null && !task.stale.isEmpty() ->
-          tasks.put(task.name, withoutStale(task, drop));
-      case ReadSetCommand.MarkStale _, ReadSetCommand.DropStale _ -> {}
+      case ReadSetCommand.DropStale drop when task != null && !task.stale.isEmpty() -> {
+        List<Read> dropped = marked(task).filter(read -> covers(drop, read)).toList();
+        if (!dropped.isEmpty()) {
+          forget(task, dropped.stream().map(Read::id).toList());
+          return new Reply.ReadSet(dropped);
+        }
+      }
+      case ReadSetCommand.Forget(String _, List<Long> ids) when task != null -> forget(task, ids);
+      case ReadSetCommand.MarkStale _, ReadSetCommand.DropStale _, ReadSetCommand.Forget _ -> {}
     }
     return new Reply.Accepted();
   }
@@ -145,14 +151,14 @@ public final class ReadSets {
     return readsOf(task).values().stream().filter(read -> task.stale.contains(read.id()));
   }
 
-  private Task withoutStale(Task task, ReadSetCommand.DropStale drop) {
-    List<Long> ids =
-        marked(task)
-            .filter(read -> drop.sources().contains(read.source()))
-            .filter(read -> read.ofWrite() || (read.receipt().mask() & ~drop.mask()) == 0)
-            .map(Read::id)
-            .toList();
-    return without(task, ids).marking(task.stale.stream().filter(id -> !ids.contains(id)).toList());
+  private static boolean covers(ReadSetCommand.DropStale drop, Read read) {
+    return drop.sources().contains(read.source())
+        && (read.ofWrite() || (read.receipt().mask() & ~drop.mask()) == 0);
+  }
+
+  private void forget(Task task, List<Long> ids) {
+    List<Long> stillStale = task.stale.stream().filter(id -> !ids.contains(id)).toList();
+    tasks.put(task.name, without(task, ids).marking(stillStale));
   }
 
   private Task begin(String name, long now) {
