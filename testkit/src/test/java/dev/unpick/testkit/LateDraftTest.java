@@ -14,6 +14,8 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -95,7 +97,8 @@ final class LateDraftTest {
     cluster.timeline().runFor(Duration.ofSeconds(10));
   }
 
-  private RepairView draftTheBonusWhileTheShopIsDown() {
+  /** Ann's bonus is paid only in the replay, behind a call that waits for what this holds. */
+  private Network.Hold joinWithNoBonus() {
     Actor ann = unpick.as("ann");
     ann.insert(ACCOUNTS, "a", Map.of("balance", 0));
     ann.insert(OFFERS, "a", Map.of("bonus", 5));
@@ -104,6 +107,40 @@ final class LateDraftTest {
     unpick.settleAfterEachWrite(false);
     Network.Hold lookUps = cluster.network().hold((from, to) -> from == BANK && to == FUND);
     ann.call(JOIN, new In("a", 0));
+    return lookUps;
+  }
+
+  /** What the balance shows, step by step, once the call that has waited can run. */
+  private List<Long> balancesIfTheCallWaits(Duration wait) {
+    Network.Hold lookUps = joinWithNoBonus();
+    unpick.as("bot").call(PAY, new In("a", 30));
+    RepairView repair = unpick.startRevoking("bot");
+    cluster.timeline().runFor(wait);
+    var seen = new LinkedHashSet<Long>();
+    lookUps.release();
+    for (int step = 0; step < 20_000; step++) {
+      cluster.timeline().runFor(Duration.ofNanos(50_000));
+      seen.add(unpick.get(BALANCE, "a"));
+    }
+    unpick.finish(repair);
+    return List.copyOf(seen);
+  }
+
+  @Test
+  void aCellGoesStraightToItsFinalValue_thoughTheReplayAddsToItBehindAWaitingCall() {
+    assertThat(balancesIfTheCallWaits(Duration.ofSeconds(1))).containsExactly(30L, 5L);
+  }
+
+  @Test
+  void alsoIfThatCallWaitsForLong() {
+    List<Long> seen = balancesIfTheCallWaits(Duration.ofSeconds(10));
+
+    assertThat(seen).endsWith(5L);
+    KnownBug.stillBreaks(() -> assertThat(seen).doesNotContain(0L));
+  }
+
+  private RepairView draftTheBonusWhileTheShopIsDown() {
+    Network.Hold lookUps = joinWithNoBonus();
     RepairView repair = unpick.startRevoking("bot");
     letTimePass();
     assertThat(unpick.get(BONUS, "a")).isEqualTo(5);

@@ -231,6 +231,8 @@ final class Campaign {
   }
 
   private synchronized String status() {
-    return "%,d of %,d seeds, %,d failures".formatted(finished, count, failures);
+    return "%,d of %,d seeds from %d, %,d failures%s"
+        .formatted(
+            finished, count, firstSeed, failures, failed.isEmpty() ? "" : ": " + failed.keySet());
   }
 }

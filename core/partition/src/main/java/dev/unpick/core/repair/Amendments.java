@@ -19,6 +19,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ final class Amendments {
   private final List<Kept> lagging = new ArrayList<>();
 
   private final Map<Delivery.Lane, TreeSet<Kept>> lanes = new LinkedHashMap<>();
+
+  /** How many of a lane's are about calls that exist only in the replay. */
+  private final Map<Delivery.Lane, Integer> added = new HashMap<>();
 
   /**
    * What a job has found for an amendment, among the actions up to a clock value.
@@ -125,6 +129,13 @@ final class Amendments {
       lagging.add(kept);
     } else {
       lanes.computeIfAbsent(kept.lane(), _ -> new TreeSet<>(ORDER)).add(kept);
+      countAdded(kept, 1);
+    }
+  }
+
+  private void countAdded(Kept kept, int more) {
+    if (!kept.amendment.call().wasSentLive()) {
+      added.merge(kept.lane(), more, (was, _) -> was + more == 0 ? null : was + more);
     }
   }
 
@@ -151,6 +162,7 @@ final class Amendments {
 
   private void drop(Kept kept) {
     stored.put(kept.number, null);
+    countAdded(kept, -1);
     lanes.computeIfPresent(
         kept.lane(), (_, rest) -> rest.remove(kept) && rest.isEmpty() ? null : rest);
   }
@@ -184,6 +196,11 @@ final class Amendments {
   /** Those in which some wait for a call. */
   Set<Delivery.Lane> lanes() {
     return lanes.keySet();
+  }
+
+  /** Those in which a call that the replay has added waits for the one before it. */
+  Set<Delivery.Lane> lanesWithAddedCalls() {
+    return added.keySet();
   }
 
   boolean isEmpty() {

@@ -150,6 +150,9 @@ final class LiveGuard {
       // The frontier may already have passed this partition's clock.
       return taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR;
     }
+    if (isAheadOfAnAddedCall(action) && !taint.meetsSwitch()) {
+      return null;
+    }
     boolean sealed =
         sealsLaneOf(action) || meetsSeal(taint) || couldSpoilASwitch(action, run, taint, amended);
     boolean waits =
@@ -211,6 +214,16 @@ final class LiveGuard {
       publisher.partial().stopped(action, run);
     }
     return stops;
+  }
+
+  /** The seal waits for such a call, so nothing that lasts until the switch may hold it up. */
+  private boolean isAheadOfAnAddedCall(Action action) {
+    return attempt.fence().seal().awaitsAddedCalls()
+        && action.origin() instanceof Origin.Called call
+        && attempt
+            .amendments()
+            .lanesWithAddedCalls()
+            .contains(new Delivery.Lane(call.source(), action.key()));
   }
 
   /** A call for which an amendment waits can make work, though it reads nothing wrong. */

@@ -329,6 +329,10 @@ public final class RepairAttempt {
     drive(Directive.Drive.alone(number, mark), Set.of(), 0, now);
   }
 
+  private boolean hasUnplacedCalls() {
+    return !amendments.lanesWithAddedCalls().isEmpty();
+  }
+
   boolean isAlone() {
     return phase.get() == AttemptPhase.ENDING_ALONE;
   }
@@ -448,6 +452,7 @@ public final class RepairAttempt {
     } else {
       messenger.links().store();
     }
+    news |= hasUnplacedCalls() && fence.seal().losesPatience(now);
     keys.flush();
     news |= neighbours.compare(queue.used(), isApplying());
     queue.flush();
@@ -506,7 +511,7 @@ public final class RepairAttempt {
         messenger.links().received(),
         tallies.get(),
         publisher.isStaging(),
-        fence.seal().restsUnder(marks.ofWork(isAlone())),
+        fence.seal().restsUnder(marks.ofWork(isAlone()), hasUnplacedCalls()),
         publisher.partial().stage(marks::restWithout),
         tallies.digests());
   }
