@@ -11,10 +11,14 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One batch on its way. It tells its lane the outcome of each request exactly once. */
 final class Flight {
+  /** A little less than a leader waits for a look-up. */
+  private static final long LONG_WAIT = TimeUnit.MILLISECONDS.toNanos(1500);
+
   final URI node;
   final long sentAt;
 
@@ -123,6 +127,12 @@ final class Flight {
       if (!served && !(outcome instanceof Reply.Refused)) {
         served = true;
         lane.served(this);
+      }
+      if (outcome instanceof Reply.Refused refusal) {
+        pending.waitedInVain =
+            !over
+                && refusal.problem() == Problem.UNAVAILABLE
+                && System.nanoTime() - sentAt > LONG_WAIT;
       }
       lane.answered(pending, outcome);
       if (--awaited == 0 && stream != null && !over) {

@@ -69,7 +69,7 @@ final class Lane {
   private final Queue<Pending<?>> fresh = new ConcurrentLinkedQueue<>();
   private final AtomicInteger open = new AtomicInteger();
   private final AtomicBoolean flushIsDue = new AtomicBoolean();
-  private final Retries retries = new Retries(System.nanoTime());
+  private final Retries retries;
   private final Queue<Pending<?>> again = new ArrayDeque<>();
   private final Set<Flight> flights = new LinkedHashSet<>();
 
@@ -86,7 +86,8 @@ final class Lane {
   private boolean pacing;
   private boolean watching;
 
-  Lane(UnpickClient client, int group, Link link, long deadlineNanos) {
+  Lane(UnpickClient client, int group, Link link, RetryBudget budget, long deadlineNanos) {
+    retries = new Retries(budget, System.nanoTime());
     this.client = client;
     this.link = link;
     finder = new Finder(group, link, () -> client.replicas(group), this::flush);

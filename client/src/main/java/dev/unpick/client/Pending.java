@@ -26,6 +26,9 @@ final class Pending<T> {
   /** Whether its latest attempt got a connection. If not, no node has seen that attempt. */
   boolean hasLeft;
 
+  /** Whether a leader has kept its latest attempt waiting, and then given it up. */
+  boolean waitedInVain;
+
   Pending(String token, Request request, byte[] line, Class<T> type, long deadline) {
     this.token = token;
     this.request = request;

@@ -2,6 +2,7 @@ package dev.unpick.client;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +11,8 @@ import java.util.function.Consumer;
 /**
  * One lane's requests that wait to be sent again. When a repair or an overload has refused a crowd
  * of them, only a few go at a time, and more as those pass. Otherwise their retries would take the
- * partition's thread from the repair, and the place of other requests.
+ * partition's thread from the repair, and the place of other requests. Those that a leader has kept
+ * waiting in vain go as the client's {@link RetryBudget} allows.
  */
 final class Retries {
   static final int CROWD = 2048;
@@ -27,10 +29,13 @@ final class Retries {
   /** Refused for one of those reasons, and past their pause. */
   private final Queue<Pending<?>> held = new ArrayDeque<>();
 
+  private final Queue<Pending<?>> unfunded = new ArrayDeque<>();
+  private final RetryBudget budget;
   private int passed;
   private long sweptAt;
 
-  Retries(long now) {
+  Retries(RetryBudget budget, long now) {
+    this.budget = budget;
     sweptAt = now;
   }
 
@@ -41,6 +46,7 @@ final class Retries {
   /** Notes a request's final answer. */
   void ended(Pending<?> pending) {
     passed += pending.awaitsRelief() ? 1 : 0;
+    budget.succeeded(pending.waitedInVain);
   }
 
   /** Hands on those that may be sent now, and apart from them those that were held too long. */
@@ -49,19 +55,20 @@ final class Retries {
       Pending<?> due = pausing.remove();
       if (due.awaitsRelief()) {
         held.add(due);
+      } else if (due.waitedInVain) {
+        unfunded.add(due);
       } else {
         send.accept(due);
       }
     }
     if (now - sweptAt >= SWEEP_EVERY) {
       sweptAt = now;
-      for (int left = held.size(); left > 0; left--) {
-        Pending<?> next = held.remove();
-        if (now - next.deadline > 0) {
-          giveUp.accept(next);
-        } else {
-          held.add(next);
-        }
+      sweep(held, now, giveUp);
+      sweep(unfunded, now, giveUp);
+    }
+    if (!unfunded.isEmpty()) {
+      for (int left = budget.take(unfunded.size(), now); left > 0; left--) {
+        send.accept(unfunded.remove());
       }
     }
     int allowed = held.size() + pausing.size() < CROWD ? CROWD : PROBES + 2 * passed;
@@ -71,10 +78,21 @@ final class Retries {
     }
   }
 
+  private static void sweep(Queue<Pending<?>> queue, long now, Consumer<Pending<?>> giveUp) {
+    for (int left = queue.size(); left > 0; left--) {
+      Pending<?> next = queue.remove();
+      if (now - next.deadline > 0) {
+        giveUp.accept(next);
+      } else {
+        queue.add(next);
+      }
+    }
+  }
+
   void drainTo(Queue<Pending<?>> queue) {
-    queue.addAll(pausing);
-    queue.addAll(held);
-    pausing.clear();
-    held.clear();
+    for (Queue<Pending<?>> each : List.of(pausing, held, unfunded)) {
+      queue.addAll(each);
+      each.clear();
+    }
   }
 }

@@ -57,6 +57,7 @@ public final class UnpickClient implements AutoCloseable {
   private final AtomicLong keys = new AtomicLong();
   private final AtomicLong nextDiscovery = new AtomicLong(System.nanoTime());
   private volatile Topology topology = new Topology(Map.of(), List.of());
+  private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
   private volatile boolean closed;
 
   /** Options for a client. */
@@ -298,7 +299,7 @@ public final class UnpickClient implements AutoCloseable {
   }
 
   private Lane newLane(int group) {
-    return new Lane(this, group, links.get(group % links.size()), deadline.toNanos());
+    return new Lane(this, group, links.get(group % links.size()), retryBudget, deadline.toNanos());
   }
 
   private CompletableFuture<Void> discover(String token, Duration patience) {

@@ -13,7 +13,7 @@ final class RetriesTest {
   private static final long TICK = Duration.ofMillis(10).toNanos();
   private static final long DEADLINE = Duration.ofSeconds(30).toNanos();
 
-  private final Retries retries = new Retries(0);
+  private final Retries retries = new Retries(new RetryBudget(0), 0);
   private final List<Pending<?>> givenUp = new ArrayList<>();
   private long now;
 
@@ -61,6 +61,30 @@ final class RetriesTest {
       passed.addAll(sent);
     }
     assertThat(passed.stream().distinct().count()).isEqualTo(50_000).isEqualTo(passed.size());
+  }
+
+  @Test
+  void thoseThatWaitedInVainTrickleUntilSomeSucceed() {
+    for (int i = 0; i < 50_000; i++) {
+      var pending =
+          new Pending<>("token", Request.get("s", "t", "k"), new byte[0], Object.class, DEADLINE);
+      pending.waitedInVain = true;
+      refuse(pending, Problem.UNAVAILABLE);
+    }
+    int inASecond = 0;
+    for (int round = 0; round < 100; round++) {
+      inASecond += tick().size();
+    }
+    assertThat(inASecond)
+        .isBetween(RetryBudget.MOST, RetryBudget.MOST + RetryBudget.FREE_PER_SECOND);
+
+    int later = 0;
+    for (int round = 0; round < 40; round++) {
+      List<Pending<?>> sent = tick();
+      sent.forEach(retries::ended);
+      later += sent.size();
+    }
+    assertThat(inASecond + later).isEqualTo(50_000);
   }
 
   @Test

@@ -80,6 +80,9 @@ final class Metrics {
     Gauge.builder("unpick.throttled.principals", () -> groups.shares().throttled().size())
         .description("Principals that it holds back, since they delay the others")
         .register(registry);
+    FunctionCounter.builder("unpick.dropped.lookups", groups, it -> it.vitals().droppedLookUps())
+        .description("Messages with look-ups that its leaders came to too late")
+        .register(registry);
     FunctionCounter.builder("unpick.proposed", groups, Groups::proposedBytes)
         .description("Log entries that its leaders have proposed")
         .baseUnit("bytes")

@@ -68,6 +68,8 @@ public interface Groups extends AutoCloseable {
 
   CoreShares shares();
 
+  Vitals vitals();
+
   /** The nodes that this one has just heard from, and that therefore run. */
   List<String> heardLately();
 

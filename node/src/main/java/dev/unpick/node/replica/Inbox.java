@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.core.link.Envelope;
 import dev.unpick.model.HeapShare;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
@@ -11,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +23,14 @@ final class Inbox {
       Reply.refuse(Problem.OVERLOADED, "The leader changed before it came to this command");
 
   /** What all of a node's inboxes share. */
-  record Rooms(WaitingRoom commands, WaitingRoom messages, FloodControl floods) {
+  record Rooms(
+      WaitingRoom commands, WaitingRoom messages, FloodControl floods, LongAdder droppedLookUps) {
     static Rooms ofHeap(long heapBytes) {
       return new Rooms(
           new WaitingRoom(HeapShare.WAITING_COMMANDS.of(heapBytes)),
           new WaitingRoom(HeapShare.WAITING_MESSAGES.of(heapBytes)),
-          new FloodControl(System.nanoTime()));
+          new FloodControl(System.nanoTime()),
+          new LongAdder());
     }
   }
 
@@ -34,6 +38,7 @@ final class Inbox {
   private final FloodControl floods;
   private final FairQueue commands;
   private final Deque<byte[]> messages = new ArrayDeque<>();
+  private final LookUpQueue lookUps;
   private final WaitingRoom.Line messageBytes;
   private Function<List<? extends Command>, CompletableFuture<?>> prefetch = _ -> KeyPrefetch.NONE;
   private boolean open;
@@ -45,6 +50,12 @@ final class Inbox {
     floods = rooms.floods;
     commands = new FairQueue(rooms.commands, floods);
     messageBytes = rooms.messages.new Line();
+    lookUps =
+        new LookUpQueue(
+            message -> {
+              messageBytes.release(message.length);
+              rooms.droppedLookUps.increment();
+            });
     this.owner = owner;
   }
 
@@ -73,7 +84,11 @@ final class Inbox {
   /** Returns whether the inbox is open. A message that finds no room is dropped. */
   synchronized boolean offer(byte[] message) {
     if (open && messageBytes.admit(message.length)) {
-      messages.add(message);
+      if (Envelope.isLookUp(message)) {
+        lookUps.add(message, System.nanoTime());
+      } else {
+        messages.add(message);
+      }
       wake();
     }
     return open;
@@ -98,7 +113,15 @@ final class Inbox {
   }
 
   synchronized byte @Nullable [] pollMessage() {
-    byte[] message = messages.poll();
+    return released(messages.poll());
+  }
+
+  /** Those messages have a {@linkplain LookUpQueue queue of their own}. */
+  synchronized byte @Nullable [] pollLookUp() {
+    return lookUps.isEmpty() ? null : released(lookUps.poll(System.nanoTime()));
+  }
+
+  private byte @Nullable [] released(byte @Nullable [] message) {
     if (message != null) {
       messageBytes.release(message.length);
     }
@@ -115,7 +138,7 @@ final class Inbox {
   }
 
   synchronized long nanosUntilDue() {
-    return messages.isEmpty() ? commands.nanosUntilDue(System.nanoTime()) : 0;
+    return messages.isEmpty() && lookUps.isEmpty() ? commands.nanosUntilDue(System.nanoTime()) : 0;
   }
 
   /** Has the next arrival wake the owner, unless something is waiting already. */
@@ -132,8 +155,9 @@ final class Inbox {
   void close() {
     synchronized (this) {
       open = false;
-      messages.forEach(message -> messageBytes.release(message.length));
-      messages.clear();
+      while (pollMessage() != null || pollLookUp() != null) {
+        // Their room is given back.
+      }
     }
     sendBack(_ -> true);
   }

@@ -41,6 +41,9 @@ final class MachineDriver {
    */
   private static final int COMMANDS_PER_MESSAGE_TURN = 8;
 
+  /** A look-up costs far less than a command, and each of many partitions sends its own. */
+  private static final int LOOK_UPS_PER_TURN = 64;
+
   /** Thousands of slow handlers in a row would outlast every request that waits for the thread. */
   private static final long OVERTIME_NANOS = 2_000_000_000;
 
@@ -280,17 +283,24 @@ final class MachineDriver {
     hasBacklog = true;
     // Messages and requests take turns, so that a flood of one cannot starve the other.
     while (!isFull() && mayFeedOn(System.nanoTime() - startNanos)) {
-      byte[] message = inbox.pollMessage();
-      if (message != null) {
-        machine.receive(message, now);
-        count(1, message.length);
+      boolean hadMessages = receive(inbox.pollMessage(), now);
+      for (int fed = 0; fed < LOOK_UPS_PER_TURN && receive(inbox.pollLookUp(), now); fed++) {
+        hadMessages = true;
       }
-      if (!feedCommands(now) && message == null) {
+      if (!feedCommands(now) && !hadMessages) {
         hasBacklog = false;
         break;
       }
     }
     tickets.flush();
+  }
+
+  private boolean receive(byte @Nullable [] message, long now) {
+    if (message != null) {
+      machine.receive(message, now);
+      count(1, message.length);
+    }
+    return message != null;
   }
 
   /** Feeds a few, up to the end of a request. Returns whether there were any. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
   private static final int FORMAT = 4;
+  private static final int FETCH = 2;
 
   public static final Codec<Envelope> CODEC =
       new Codec<>(
@@ -66,12 +67,26 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
     this(from, null, early);
   }
 
+  /** Whether an encoded message needs no commit, and begins with a fetch. It reads a few bytes. */
+  public static boolean isLookUp(byte[] message) {
+    var in = new Decoder(message);
+    try {
+      return in.number() == FORMAT
+          && in.count() >= 0
+          && !in.flag()
+          && in.count() > 0
+          && in.number() == FETCH;
+    } catch (IllegalArgumentException _) {
+      return false; // Whoever decodes it says what is wrong.
+    }
+  }
+
   private static void writeFrame(Encoder out, Frame frame) {
     switch (frame) {
       case Frame.Packet f -> out.number(0).number(f.epoch()).number(f.number()).bytes(f.messages());
       case Frame.Ack f -> out.number(1).number(f.epoch()).number(f.number());
       case Frame.Fetch f ->
-          out.number(2)
+          out.number(FETCH)
               .number(f.id())
               .row(f.row())
               .mask(f.mask())
@@ -124,7 +139,7 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
     return switch (tag) {
       case 0 -> new Frame.Packet(in.number(), in.number(), in.bytes());
       case 1 -> new Frame.Ack(in.number(), in.number());
-      case 2 ->
+      case FETCH ->
           new Frame.Fetch(in.number(), in.row(), in.mask(), in.mask(), in.number(), in.number());
       case 3 ->
           new Frame.Fetched(
