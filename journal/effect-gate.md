@@ -55,11 +55,21 @@ On real nodes, one that had been dead through a deployment started without its c
 - After a power cut of a whole group, each effect in flight that no look-up finds awaits a decision. One `send` answers a group of them.
 - A receiver that remembers keys for under eleven minutes gets no repeat from a new leader.
 
+## Absent partitions
+
+At first "drafted past" meant the frontier of the partitions that the coordinator hears. A caller that was down while a plan was made could then reach its callee before the coordinator, and the effect left.
+
+| Option | Verdict |
+|---|---|
+| The late mark names the first sender, and the directive names the absent | Sketched as the exact fix, and it is not. A request at A calls B promptly, B's call to C is late, and A stays down: only A knows whose request it was (`norOneWhoseFirstCallerStaysDown`). A value that B has looked up at A is the same |
+| Wait if the absent partitions' declared calls can lead here | Not built. It misses look-ups too, and code that declares nothing calls everything |
+| A returning leader sends no old calls until it has heard | Not built. Calls would then need the coordinator |
+| **Wait for the frontier of all partitions, or for an outage's clearance** | Chosen. Both are proofs that the engine has anyway, and nothing is stored |
+
+So a late call's payment waits out an unrelated outage while a plan is open that the absent partition has not drafted. Applying the plan frees it, if the declarations put it out of reach, and so does discarding it.
+
 ## What stays
 
-- **Open.** A caller that was down while a plan was made can reach its callee before it reaches the coordinator. It still counts as absent, so the plan seems drafted past its call, and the effect leaves
-  (`CallsInAnOutageTest.norOneWhoseCallerReturns_andReachesItBeforeTheCoordinator`, expected to fail). To wait for absent partitions too would close it, but any late call's payment would then wait out an unrelated outage.
-  The exact fix is a late mark that names the first sender, and a directive that names the absent.
 - A leader that runs on, cut off from the coordinator alone, sends its own prompt effects. That looks like a coordinator that is down, and one outage would otherwise stop all payments.
 - A rollback of a partition and of the coordinator to snapshots, with no backup, is found only when a third group speaks.
 

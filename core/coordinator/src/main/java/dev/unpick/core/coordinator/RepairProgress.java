@@ -350,6 +350,7 @@ final class RepairProgress {
         isApplying(),
         issued,
         rounds.outage() == null ? rest : rounds.frontier(),
+        computed.position(),
         isApplying() ? reports.furthestClock() : 0,
         fenceWidth.isWide(),
         reported,

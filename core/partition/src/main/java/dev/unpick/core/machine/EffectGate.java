@@ -1,5 +1,12 @@
 package dev.unpick.core.machine;
 
+import dev.unpick.model.history.Revised;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.flow.Flow;
+import dev.unpick.core.control.Outage;
+import java.util.List;
+import static java.util.stream.Collectors.toSet;
+
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.loss.LastRestore;
 import dev.unpick.core.outbox.Gate;
@@ -20,11 +27,13 @@ final class EffectGate implements Gate {
   /** Far more than a host leaves between two drains. */
   private static final long PAUSE_MICROS = 2_000_000;
 
+  private final Parts parts;
   private final Clock clock;
   private final Repairs repairs;
   private final LastRestore lastRestore;
   private LongPredicate runsDeployment = _ -> true;
   private long deployment;
+  private List<Directive.Drive> drives = List.of();
 
   /** The clock value in the last report that the coordinator has answered. */
   private long answeredClock = -1;
@@ -43,8 +52,9 @@ final class EffectGate implements Gate {
   private long ranAt;
   private long openAt;
 
-  EffectGate(Clock clock, Repairs repairs, LastRestore lastRestore, long now) {
-    this.clock = clock;
+  EffectGate(Parts parts, Repairs repairs, LastRestore lastRestore, long now) {
+    this.parts = parts;
+    clock = parts.clock();
     this.repairs = repairs;
     this.lastRestore = lastRestore;
     known = repairs.briefedEpochs();
@@ -83,6 +93,7 @@ final class EffectGate implements Gate {
     }
     answeredClock = directive.answeredClock();
     deployment = directive.deployment();
+    drives = directive.drafts();
   }
 
   /** Whether the next report should ask for a directive at once. */
@@ -122,12 +133,39 @@ final class EffectGate implements Gate {
     boolean isLate = earlier == Outbox.UNHEARD;
     boolean waits =
         isLate
-            ? answeredClock < action.clock() || !repairs.areDraftedPast(action, Set.of())
-            : action.clock() <= missedThrough && !repairs.areDraftedPast(action, known);
+            ? answeredClock < action.clock() || !areDraftedPast(action, Set.of())
+            : action.clock() <= missedThrough && !areDraftedPast(action, known);
     if (waits && (isLate || earlier == 0)) {
       holdsSome = true;
       return Outbox.UNHEARD;
     }
     return repairs.holder(action, isLate ? 0 : earlier);
+  }
+
+  private boolean areDraftedPast(Position action, Set<Long> except) {
+    return repairs.areDraftedPast(
+        action,
+        except,
+        epoch -> drives.stream().anyMatch(it -> it.epoch() == epoch && isPast(it, action)));
+  }
+
+  /** A partition that the coordinator does not hear may withdraw it yet, or have done so. */
+  private boolean isPast(Directive.Drive drive, Position action) {
+    return action.isBefore(drive.draftedEverywhere())
+        || (drive.outage() != null && isOutOfReach(drive.outage(), action));
+  }
+
+  private boolean isOutOfReach(Outage outage, Position position) {
+    Outage.Clearance clearance = outage.clearance();
+    boolean isCleared = clearance != null && position.isBefore(clearance.frontier());
+    Revised action = isCleared ? parts.history().get(position) : null;
+    if (clearance == null || action == null) {
+      return false;
+    }
+    String handler = action.action().handler();
+    Flow flow = parts.flows().since(outage.since()).of(handler);
+    Set<String> absent =
+        outage.absent().stream().map(it -> parts.catalog().ofPartition(it).name()).collect(toSet());
+    return !clearance.reach().reaches(parts.service().name(), handler, flow, absent);
   }
 }

@@ -98,7 +98,7 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
             parts.staging(), parts.post(), parts.catalog(), parts.id(), parts.settings(), this);
     lastRestore = new LastRestore(parts.staging());
     repairs = new Repairs(parts, outbox, this);
-    gate = new EffectGate(parts.clock(), repairs, lastRestore, now);
+    gate = new EffectGate(parts, repairs, lastRestore, now);
     outbox.guardWith(gate);
     lookups = new Lookups(parts, repairs);
     reading = new Reading(parts, repairs);

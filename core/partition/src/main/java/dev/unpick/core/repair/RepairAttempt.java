@@ -41,7 +41,6 @@ public final class RepairAttempt {
   private final Register<AttemptPhase> phase;
   private final Register<Position> frontier;
   private final Register<Long> horizon;
-  private Position drafted = Position.START;
   private final QuotaMeter growth = new QuotaMeter();
   private final FenceAdmission fenceAdmission = new FenceAdmission();
   private final Jobs jobs;
@@ -283,8 +282,7 @@ public final class RepairAttempt {
     publisher.partial().follow(drive.outage());
     news |= fence.seal().follow(drive);
     scouting.allow(drive.mayGuess());
-    drafted = drive.drafted();
-    scouting.safeUpTo(drafted);
+    scouting.safeUpTo(drive.drafted());
     news |= !drive.applying() && tallies.draftedBefore(drive.drafted());
 
     if (drive.applying() && !isApplying()) {
@@ -425,11 +423,6 @@ public final class RepairAttempt {
   /** Whether an action's outside effects must wait. */
   boolean holds(Position position) {
     return queue.holds(position) || forecasts.has(position);
-  }
-
-  /** Whether no partition that is up had anything left to draft at a position. */
-  boolean isDrafted(Position position) {
-    return position.isBefore(drafted) && !isBehind(position);
   }
 
   /** Whether drafting has yet to get as far as a position. */

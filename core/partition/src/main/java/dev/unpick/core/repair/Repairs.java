@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import java.util.function.LongPredicate;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Epochs;
@@ -267,10 +268,15 @@ public final class Repairs {
         .collect(Collectors.toSet());
   }
 
-  /** Whether the open epochs, but for some, have nothing left to draft up to a position. */
-  public boolean areDraftedPast(Position position, Set<Long> except) {
+  /**
+   * Whether the open epochs, but for some, have nothing left to draft up to a position.
+   *
+   * @param elsewhere the same of the other partitions, by epoch
+   */
+  public boolean areDraftedPast(Position position, Set<Long> except, LongPredicate elsewhere) {
     return open.entrySet().stream()
-        .allMatch(each -> except.contains(each.getKey()) || each.getValue().isDrafted(position));
+        .filter(each -> !except.contains(each.getKey()))
+        .allMatch(each -> !each.getValue().isBehind(position) && elsewhere.test(each.getKey()));
   }
 
   /** See {@link Outbox.Host#holder}. */

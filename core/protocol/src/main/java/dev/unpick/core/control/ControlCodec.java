@@ -285,6 +285,7 @@ public final class ControlCodec {
         .flag(drive.applying())
         .position(drive.frontier())
         .position(drive.drafted())
+        .position(drive.draftedEverywhere())
         .number(drive.clock())
         .flag(drive.wideFence())
         .map(drive.reported(), Encoder::count, Encoder::number)
@@ -299,6 +300,7 @@ public final class ControlCodec {
         in.number(),
         in.optional(BRIEF.reader()),
         in.flag(),
+        in.position(),
         in.position(),
         in.position(),
         in.number(),

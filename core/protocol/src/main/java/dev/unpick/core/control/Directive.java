@@ -92,7 +92,9 @@ public record Directive(
    *
    * @param brief left out if the partition has reported all of its rulings
    * @param frontier everything below is final; the start, unless the repair is being applied
-   * @param drafted nothing below was left to draft anywhere; advice, which plans get too
+   * @param drafted nothing below was left to draft in the partitions that are heard; advice, which
+   *     plans get too
+   * @param draftedEverywhere the same, with the absent ones
    * @param clock the furthest clock among the partitions at work, so that none waits for its own
    * @param wideFence fences are to cover all cells in which damage circulates
    * @param reported by peer, the last of this partition's packets that the peer has reported
@@ -108,6 +110,7 @@ public record Directive(
       boolean applying,
       Position frontier,
       Position drafted,
+      Position draftedEverywhere,
       long clock,
       boolean wideFence,
       Map<Integer, Long> reported,
@@ -128,7 +131,7 @@ public record Directive(
     /** What a partition tells itself, to publish up to a mark without the coordinator. */
     public static Drive alone(long epoch, Position mark) {
       return new Drive(
-          epoch, null, true, mark, mark, 0, true, Map.of(), null, false, Overtaking.NONE, FINAL, 0);
+          epoch, null, true, mark, mark, mark, 0, true, Map.of(), null, false, Overtaking.NONE, FINAL, 0);
     }
   }
 
