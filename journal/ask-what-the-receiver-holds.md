@@ -63,13 +63,9 @@ The partitions hold the same revision, and no store has either order. `verify` w
 **A step that is doubled by an untrue `lost`.** In A the request never arrived, and the receiver has kept an error under its key. In B it arrived, the answer was lost, and the person is mistaken. Unpick has seen no answer and the word `lost` in both.
 A needs a new key, or the payment is never made. In B a new key pays twice. The same holds for an untrue `send` or `holds` after a loss.
 
-## Still open: a handover that only its giver has lost
+## A handover that one side has lost
 
-A repair moves a booking from an action in one partition to an action in another, and sends nothing. The first partition is then resumed from before that. The redo finds its booking needless, a person truly says that it stands, and it is voided. The taker still counts on it.
-The old rule asked about the void, and so had the same flaw, by reading. A restore is not affected, since both partitions go back to one time. `MovedEffectsTest.aBookingWhoseGiverHasLostTheHandoverIsNotVoided` is expected to fail.
-
-No receiver hears of a handover, so no answer helps. Two designs, neither built: takers index the keys that they have taken over, and a partition that has lost history either asks its peers before it takes an earlier key back, or tells them afterwards, which opens `holding-unknown` there.
-Both cost a message to each peer for each take-back. Having the takers speak up once for each loss is cheaper, but has to be ordered before the redo's netting.
+See [its own entry](recalling-handovers.md).
 
 ## Still open: an id that is issued again (K112)
 

@@ -1,5 +1,6 @@
 package dev.unpick.testkit;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
@@ -9,14 +10,17 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Holdings;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -24,12 +28,12 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -216,7 +220,69 @@ final class MovedEffectsTest {
     }
     unpick.advance(Duration.ofSeconds(5));
 
-    KnownBug.stillBreaks(() -> assertThat(unpick.receivers().standing(BOOKING)).hasSize(1));
+    assertThat(unpick.receivers().standing(BOOKING)).hasSize(1);
+    assertThat(seen()).containsExactly("SEND 2");
+    assertThat(questions()).isZero();
+    assertThat(unpick.get(TICKET, "first")).isEqualTo("T1");
+    assertThat(unpick.get(TICKET, desk(Twin.OTHER_PARTITION))).isNull();
+  }
+
+  /** Half of the losses are the giver's, and half the taker's. */
+  @ParameterizedTest
+  @MethodSource("losses")
+  void oneBookingStandsOnceAPersonHasSaidTheTruth_whereverItsMoveWasLost(int loss) {
+    mislead(Twin.OTHER_PARTITION, 2, 2);
+    String desk = loss % 2 == 0 ? "first" : desk(Twin.OTHER_PARTITION);
+    Group loser = unpick.cluster().partitionOf("travel", desk);
+    Group.Point before = loser.point();
+    unpick.revoke("agent");
+    int batches = Math.min(before.batches() + loss / 2, loser.point().batches());
+    loser.resumeFrom(new Group.Point(batches, before.term()));
+    loser.start();
+    unpick.advance(Duration.ofSeconds(5));
+
+    sayThatTheLostTimeSentNothing();
+
+    assertThat(seen()).containsExactly("SEND 2");
+    unpick.revoke("ann");
+    sayThatTheLostTimeSentNothing();
+    assertThat(seen()).containsExactly("SEND 2", "VOID 2");
+  }
+
+  @Test
+  void aBookingThatWasHandedToALostActionIsVoided_onceThatIsApproved() {
+    agent.set(X, "x", 5L);
+    ann.call(REQUEST, new Request(desk(Twin.OTHER_PARTITION), 5, "B", 2));
+    Group taker = unpick.cluster().partitionOf("travel", "first");
+    Group.Point before = taker.point();
+    ann.call(REQUEST, new Request("first", 10, "B", 2));
+    RepairView repair = unpick.revoke("agent");
+    taker.resumeFrom(before);
+    taker.start();
+    unpick.advance(Duration.ofSeconds(5));
+
+    sayThatTheLostTimeSentNothing();
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
+    unpick.apply(repair);
+
+    assertThat(seen()).containsExactly("SEND 2", "VOID 2");
+  }
+
+  /** What is shown as sent stands, and nothing else. */
+  private void sayThatTheLostTimeSentNothing() {
+    var operator = unpick.cluster().inspector(Viewer.operator("operator"));
+    for (Decision asked : Page.all(paging -> operator.decisions(DecisionFilter.OPEN, paging))) {
+      List<Holdings.Item> held =
+          Stream.ofNullable(requireNonNull(asked.effect()).sent())
+              .map(sent -> new Holdings.Item(null, null, sent, null, null))
+              .toList();
+      operator.decide(
+          DecisionOrder.of("holds", "Looked up", List.of(asked.id()))
+              .asSeen(asked.seen())
+              .withInput(Json.MAPPER.valueToTree(new Holdings(held, null))));
+    }
+    unpick.advance(Duration.ofSeconds(5));
+    assertThat(questions()).isZero();
   }
 
   @Test

@@ -189,6 +189,7 @@ final class Handovers {
       }
       return;
     }
+    holding.inherited.values().forEach(reconciler.recall::forget);
     noteArrival(taker, holding);
     // A person may have settled the taker's question since it was offered.
     boolean isWanted = need(taker, round, round.byPayload) != null && taker.stage != Stage.SETTLED;
@@ -213,6 +214,49 @@ final class Handovers {
     taker.moved = "It has taken over what was sent for " + holding.id;
     taker.movedBy = round.repair;
     reconciler.reconcile(taker, now);
+  }
+
+  /**
+   * Takes a handover of an abandoned round, unless that is on record here. A lost history may have
+   * gone on with it, so what stands of it is asked.
+   */
+  void takeRecalled(HandoverLog.Item item, long now) {
+    Entry holding = item.holding();
+    Entry taker = book.findOrDelivered(item.taker());
+    String suffix = "#recalled-" + item.move().pass();
+    if (taker.position().clock() < book.expiredBefore()
+        || book.find(offshootId(taker, suffix)) != null
+        || holding.inherited.values().stream().anyMatch(key -> hasHad(taker, key, item.move()))) {
+      return;
+    }
+    noteArrival(taker, holding);
+    results.disown(holding);
+    Entry holder = taker;
+    if (taker.stage != Stage.SETTLED
+        && taker.held == null
+        && taker.operation == null
+        && fits(holding.subject(), taker.wanted, false)) {
+      install(holding, taker);
+      taker.hadOtherGoal = true;
+      taker.moved = "It has taken over what was sent for " + holding.id;
+    } else {
+      holder = spare(holding, taker, suffix, item.move().repair());
+    }
+    holder.unheard = holder.unheard == Unheard.HANDED_OVER ? holder.unheard : Unheard.ANY_KEY;
+    reconciler.reconcile(holder, now);
+  }
+
+  /** Whether an entry's family has a key, or has passed it on since a move. */
+  private boolean hasHad(Entry entry, String key, Entry.Move since) {
+    Entry.Move last = reconciler.family.originOf(entry).moves.get(key);
+    return last != null
+        ? last.pass() > since.pass()
+        : reconciler.family.of(entry).stream()
+            .anyMatch(
+                it ->
+                    reconciler.family.holds(it, key)
+                        || (it.operation != null
+                            && it.key(cluster, it.operation.number).equals(key)));
   }
 
   /** Whoever takes back what an entry holds has to wait for the same repairs. */
@@ -367,8 +411,12 @@ final class Handovers {
     reconciler.reconcile(spare(holding, origin, suffix, origin.listings.getLast().repair()), now);
   }
 
+  private static EffectId offshootId(Entry origin, String suffix) {
+    return new EffectId(origin.id.action(), origin.id.name() + suffix);
+  }
+
   private Entry spare(Entry holding, Entry origin, String suffix, long repair) {
-    var spare = new Entry(new EffectId(origin.id.action(), origin.id.name() + suffix));
+    var spare = new Entry(offshootId(origin, suffix));
     reconciler.family.adopt(origin, spare);
     install(holding, spare);
     listings.open(spare, repair, spare.subject());

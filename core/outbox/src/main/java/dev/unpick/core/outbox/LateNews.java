@@ -136,6 +136,7 @@ record LateNews(
     Entry origin = reconciler.family.originOf(giver);
     origin.moves = new TreeMap<>(origin.moves);
     origin.moves.remove(news.key());
+    reconciler.recall.forget(news.key());
     book.save(origin);
     reconciler.reconcile(giver, now);
   }

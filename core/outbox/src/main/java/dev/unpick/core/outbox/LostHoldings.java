@@ -6,6 +6,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -152,6 +153,33 @@ record LostHoldings(OutboxStore book, Kinds kinds, Statements statements, Reconc
     }
     if (found != null && entry.held == null) {
       receive(entry, Objects.requireNonNull(has), found);
+    }
+  }
+
+  /**
+   * What stands at a receiver may be another effect's by now, through a handover that is lost here.
+   * The entry is still asked first, since it may have sent something else after that.
+   */
+  void dropIfHandedOver(Entry entry) {
+    if (entry.held == null
+        || entry.operation != null
+        || entry.listings.isEmpty()
+        || entry.unheard != null
+        || entry.isOfFailure()
+        || reconciler.recall.through() == 0) {
+      return;
+    }
+    String key = reconciler.heldKey(entry);
+    Entry.Move move = reconciler.recall.awayFrom(entry, key);
+    if (move != null) {
+      entry.held = null;
+      entry.answer = "";
+      entry.isKeyGuessed = false;
+      entry.moved = "What was sent has passed to " + move.to();
+      Entry origin = reconciler.family.originOf(entry);
+      origin.moves = new TreeMap<>(origin.moves);
+      origin.moves.put(key, move);
+      book.save(origin);
     }
   }
 

@@ -28,6 +28,9 @@ final class Mailboxes {
   /** In place of a peer: the queue of what anybody sends outside the rounds. */
   static final int NEWS = Integer.MAX_VALUE;
 
+  /** The same for {@link HandoverRecall}, for which rounds wait. */
+  static final int RECALLS = NEWS - 1;
+
   private static final int PAGE_MESSAGES = 128;
   private static final Codec<List<NettingMessage>> PAGE =
       new Codec<>(
@@ -108,7 +111,7 @@ final class Mailboxes {
 
   private void store(List<NettingMessage> page, int from) {
     page.stream()
-        .collect(groupingBy(it -> it.isNews() ? NEWS : from, TreeMap::new, toList()))
+        .collect(groupingBy(it -> it.queue(from), TreeMap::new, toList()))
         .forEach(
             (queue, part) -> {
               Range range = range(queue);

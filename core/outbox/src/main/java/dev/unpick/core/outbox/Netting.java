@@ -6,6 +6,8 @@ import dev.unpick.core.outbox.NettingMessage.Handover;
 import dev.unpick.core.outbox.NettingMessage.Match;
 import dev.unpick.core.outbox.NettingMessage.News;
 import dev.unpick.core.outbox.NettingMessage.Offer;
+import dev.unpick.core.outbox.NettingMessage.Recall;
+import dev.unpick.core.outbox.NettingMessage.Recalled;
 import dev.unpick.core.outbox.NettingMessage.Undone;
 import dev.unpick.core.outbox.Rounds.Round;
 import dev.unpick.core.outbox.Rounds.Step;
@@ -40,8 +42,11 @@ final class Netting {
   private final Matcher matcher;
   private final Handovers handovers;
   private final LateNews lateNews;
+  private final HandoverLog log;
+  private final HandoverRecall recall;
   private final QuotaMeter growth = new QuotaMeter();
   private int budget;
+  private boolean hasAbandoned;
 
   Netting(
       Deployment service,
@@ -52,7 +57,11 @@ final class Netting {
       Mailboxes mailboxes,
       Matcher matcher,
       Handovers handovers,
-      LateNews lateNews) {
+      LateNews lateNews,
+      HandoverLog log,
+      HandoverRecall recall) {
+    this.log = log;
+    this.recall = recall;
     this.lateNews = lateNews;
     this.service = service;
     this.kinds = kinds;
@@ -64,13 +73,31 @@ final class Netting {
     this.handovers = handovers;
   }
 
-  /** Does a bounded amount of work, and returns whether a round has ended. */
+  /** A partition of the service may have lost its part of the rounds up to an epoch. */
+  void abandonThrough(long epoch) {
+    if (!rounds.isAbandoned(epoch)) {
+      recall.begin(Math.min(rounds.firstEpoch(), rounds.lastDone() + 1), epoch);
+      rounds.abandonThrough(epoch);
+      hasAbandoned = true;
+    }
+  }
+
+  /** Whether rounds have been abandoned since this was last asked. */
+  boolean takeAbandoned() {
+    boolean had = hasAbandoned;
+    hasAbandoned = false;
+    return had;
+  }
+
+  /** Does a bounded amount of work, and returns whether a round or a recall has ended. */
   boolean pump(long now) {
     mailboxes.collect();
     budget = MAX_PER_PUMP;
     growth.drained();
-    boolean ended = false;
-    for (Round round; (round = rounds.due()) != null && mayGoOn() && advance(round, now); ) {
+    log.expire(book.expiredBefore());
+    boolean ended = recall(now);
+    for (Round round;
+        !recall.isOpen() && (round = rounds.due()) != null && mayGoOn() && advance(round, now); ) {
       mailboxes.seal();
       ended |= rounds.due() != round;
     }
@@ -81,6 +108,37 @@ final class Netting {
     }
     mailboxes.seal();
     return ended;
+  }
+
+  /** Whether the handovers that may be lost are to be read now: once the redo has had its say. */
+  boolean isRecalling() {
+    return recall.isOpen()
+        && (rounds.isEmpty()
+            ? rounds.lastDone() > recall.through() || book.first(Stage.AWAITING_TWINS, 0) != null
+            : rounds.due() != null);
+  }
+
+  /** Returns whether that has ended. */
+  private boolean recall(long now) {
+    boolean wasOpen = recall.isOpen();
+    if (isRecalling()) {
+      recall.ask(now);
+      mailboxes.seal();
+    }
+    mailboxes.read(Mailboxes.RECALLS, message -> mayGoOn() && recall(message, now));
+    return wasOpen && !recall.isOpen();
+  }
+
+  private boolean recall(NettingMessage message, long now) {
+    budget -= MAX_PER_PUMP / 2;
+    if (message instanceof Recall question) {
+      // So that no handover of those rounds comes after the answer.
+      abandonThrough(question.through());
+      mailboxes.send(question.asker(), log.answer(question));
+    } else if (message instanceof Recalled page) {
+      recall.take(page, item -> handovers.takeRecalled(item, now));
+    }
+    return true;
   }
 
   private boolean hear(NettingMessage message, long now) {
@@ -217,7 +275,8 @@ final class Netting {
     }
     switch (message) {
       case Begin _ -> {}
-      case News _, Undone _ -> throw new IllegalStateException("News has a queue of its own");
+      case News _, Undone _, Recall _, Recalled _ ->
+          throw new IllegalStateException("It has a queue of its own");
       case Offer offer -> {
         round.hasStoredOffers = true;
         Match match = matcher.add(round.pass(), offer);
@@ -234,6 +293,10 @@ final class Netting {
         Entry holding = handovers.give(match, round, now);
         if (holding != null) {
           growth.add(holding.chars() + holding.answer.length());
+          // One that awaits its taker's word asks for that itself.
+          if (book.findOrDelivered(match.giver()).taker == null) {
+            log.add(round, match.taker(), holding);
+          }
           send(round, match.taker().action().partition(), new Handover(match.taker(), holding));
         }
       }
@@ -242,6 +305,7 @@ final class Netting {
           return false;
         }
         growth.add(handover.holding().chars() + book.findOrDelivered(handover.taker()).chars());
+        log.add(round, handover.taker(), handover.holding());
         handovers.take(handover, round, now);
       }
       case End end -> {

@@ -47,9 +47,35 @@ sealed interface NettingMessage {
   record News(LateNews.Kind kind, String key, Entry.Move move, Entry about)
       implements NettingMessage {}
 
-  /** Whether it belongs to no round. */
-  default boolean isNews() {
-    return this instanceof News || this instanceof Undone;
+  /**
+   * Asks for a page of a {@link HandoverLog}, as far as it concerns the asker.
+   *
+   * @param since the first epoch of interest
+   * @param through the last epoch that is abandoned
+   */
+  record Recall(int asker, long since, long through, long from) implements NettingMessage {
+    private void write(Encoder out) {
+      out.count(asker).number(since).number(through).number(from);
+    }
+
+    private static Recall read(Decoder in) {
+      return new Recall(in.count(), in.number(), in.number(), in.number());
+    }
+  }
+
+  /** The answer, and where the next page begins. */
+  record Recalled(Recall question, int peer, long next, List<HandoverLog.Item> items)
+      implements NettingMessage {
+    static final long END = -1;
+  }
+
+  /** The queue of {@link Mailboxes} in which it waits. */
+  default int queue(int sender) {
+    return switch (this) {
+      case News _, Undone _ -> Mailboxes.NEWS;
+      case Recall _, Recalled _ -> Mailboxes.RECALLS;
+      default -> sender;
+    };
   }
 
   private static void write(Encoder out, NettingMessage message) {
@@ -75,6 +101,11 @@ sealed interface NettingMessage {
         EntryCodec.ENTRY.writer().accept(out, news.about);
       }
       case Undone undone -> out.number(6).text(undone.key);
+      case Recall recall -> recall.write(out.number(7));
+      case Recalled page -> {
+        page.question.write(out.number(8));
+        out.count(page.peer).signed(page.next).list(page.items, HandoverLog.Item.CODEC.writer());
+      }
       case End end -> out.number(3).flag(end.sentAny).flag(end.hasMatches);
     }
   }
@@ -95,6 +126,10 @@ sealed interface NettingMessage {
               EntryCodec.MOVE.reader().apply(in),
               EntryCodec.ENTRY.reader().apply(in));
       case 6 -> new Undone(in.text());
+      case 7 -> Recall.read(in);
+      case 8 ->
+          new Recalled(
+              Recall.read(in), in.count(), in.signed(), in.list(HandoverLog.Item.CODEC.reader()));
       default -> throw Decoder.unknown("netting message", tag);
     };
   }

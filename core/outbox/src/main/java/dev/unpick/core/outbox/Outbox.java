@@ -146,6 +146,7 @@ public final class Outbox {
     rounds = new Rounds(staging, partition);
     results = new Results(kinds, host);
     mailboxes = new Mailboxes(staging, post, partition);
+    var recall = new HandoverRecall(staging, service, partition, mailboxes);
     var writeOffs = new WriteOffs(settings.cluster(), book, listings);
     var caused = new CausedEffects(staging, partition);
     reconciler =
@@ -164,6 +165,7 @@ public final class Outbox {
             new ReplacedEffects(rounds, mailboxes),
             statements,
             rounds,
+            recall,
             releasedEpoch,
             awaitingResults);
     var derivedEntries = new DerivedEntries(book, listings, reconciler);
@@ -183,7 +185,9 @@ public final class Outbox {
             mailboxes,
             new Matcher(staging),
             handovers,
-            news);
+            news,
+            new HandoverLog(staging, partition),
+            recall);
     clock = new SteadyClock(staging);
     operations = new Operations(settings, book, kinds, reconciler, host);
     lostSteps = new LostSteps(kinds, reconciler, operations);
@@ -425,10 +429,7 @@ public final class Outbox {
 
   /** A partition of the service may have lost its part of the netting of the epochs up to one. */
   public void abandonNetting(long epoch) {
-    if (!rounds.isAbandoned(epoch)) {
-      rounds.abandonThrough(epoch);
-      dispatcher.wake(Stage.WAITING);
-    }
+    netting.abandonThrough(epoch);
   }
 
   /** The money that an action's effect moves, if its kind declares any. */
@@ -503,6 +504,9 @@ public final class Outbox {
       if (netting.pump(clock.read(now))) {
         dispatcher.wake(Stage.AWAITING_TWINS);
       }
+      if (netting.takeAbandoned()) {
+        dispatcher.wake(Stage.WAITING);
+      }
       dispatcher.pump(clock.read(now));
       earlierCorrections.advance();
     }
@@ -524,6 +528,7 @@ public final class Outbox {
   public long unanswered() {
     boolean mayRise =
         rounds.due() != null
+            || netting.isRecalling()
             || mailboxes.hasUndelivered()
             || mayFreeSome()
             || holds().isOutdated(Review.Kind.STEPS);

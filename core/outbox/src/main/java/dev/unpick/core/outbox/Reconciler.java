@@ -33,6 +33,7 @@ final class Reconciler {
   private final Register<Long> releasedEpoch;
   private final Register<List<Long>> awaitingResults;
 
+  final HandoverRecall recall;
   final Holds holds;
   final Permits permits;
   final ReplacedEffects replacedEffects;
@@ -58,10 +59,12 @@ final class Reconciler {
       ReplacedEffects replacedEffects,
       Statements statements,
       Rounds rounds,
+      HandoverRecall recall,
       Register<Long> releasedEpoch,
       Register<List<Long>> awaitingResults) {
     this.awaitingResults = awaitingResults;
     this.rounds = rounds;
+    this.recall = recall;
     this.holds = holds;
     this.permits = permits;
     this.replacedEffects = replacedEffects;
@@ -275,6 +278,7 @@ final class Reconciler {
 
   private void place(Entry carrier, List<Entry> group, long now) {
     lostHoldings.consult(carrier, now);
+    lostHoldings.dropIfHandedOver(carrier);
     Stage stage = stageOf(carrier, now);
     int lane = 0;
     if (stage.isInLane()) {
@@ -297,7 +301,7 @@ final class Reconciler {
     boolean mayWait = operation == null || !operation.mayHaveArrived();
     // One that is right may have been wrong after an earlier repair, whose round is still open.
     boolean mayHaveTwin = operation != null || !entry.isRight() || entry.listings.size() > 1;
-    if (mayWait && mayHaveTwin && rounds.isOpen(entry.epoch)) {
+    if (mayWait && mayHaveTwin && awaitsTwins(entry)) {
       return Stage.AWAITING_TWINS;
     }
     // Nothing looks at one that is with a person when its repair is let go.
@@ -358,6 +362,12 @@ final class Reconciler {
     return entry.listings.isEmpty() ? Stage.READY : Stage.READY_FOR_REPAIR;
   }
 
+  /** One that a person is asked about stays with them. Their word is what waits. */
+  private boolean awaitsTwins(Entry entry) {
+    return rounds.isOpen(entry.epoch)
+        || (recall.isOpen() && !entry.listings.isEmpty() && !entry.left && causeOf(entry) == null);
+  }
+
   /**
    * A repair's postings leave in no order, so a handler may refuse one only because another is yet
    * to come. It is tried again once they have all been answered, and only then goes to a person.
@@ -410,7 +420,7 @@ final class Reconciler {
   boolean mayBeCorrected(Entry entry) {
     return !LostHoldings.isAsked(entry)
         && !isGathering(entry)
-        && !rounds.isOpen(entry.epoch)
+        && !awaitsTwins(entry)
         && !isWithheld(entry)
         && !family.isBehind(entry)
         && holds.of(entry) == null

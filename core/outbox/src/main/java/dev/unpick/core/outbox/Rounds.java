@@ -80,6 +80,10 @@ final class Rounds {
     List<Round> open = new ArrayList<>();
   }
 
+  static long epochOf(long pass) {
+    return pass / 2;
+  }
+
   private final int self;
   private final Register<State> state;
 

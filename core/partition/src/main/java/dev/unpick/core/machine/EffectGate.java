@@ -1,19 +1,19 @@
 package dev.unpick.core.machine;
 
-import dev.unpick.model.history.Revised;
-import dev.unpick.core.partition.Parts;
-import dev.unpick.core.flow.Flow;
-import dev.unpick.core.control.Outage;
-import java.util.List;
 import static java.util.stream.Collectors.toSet;
 
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Outage;
+import dev.unpick.core.flow.Flow;
 import dev.unpick.core.loss.LastRestore;
 import dev.unpick.core.outbox.Gate;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Clock;
 import dev.unpick.model.Position;
+import dev.unpick.model.history.Revised;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.unpick.core.repair;
 
-import java.util.function.LongPredicate;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Epochs;
@@ -34,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

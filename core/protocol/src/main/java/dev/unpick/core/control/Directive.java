@@ -131,7 +131,20 @@ public record Directive(
     /** What a partition tells itself, to publish up to a mark without the coordinator. */
     public static Drive alone(long epoch, Position mark) {
       return new Drive(
-          epoch, null, true, mark, mark, mark, 0, true, Map.of(), null, false, Overtaking.NONE, FINAL, 0);
+          epoch,
+          null,
+          true,
+          mark,
+          mark,
+          mark,
+          0,
+          true,
+          Map.of(),
+          null,
+          false,
+          Overtaking.NONE,
+          FINAL,
+          0);
     }
   }
 
