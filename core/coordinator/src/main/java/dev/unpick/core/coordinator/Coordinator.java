@@ -145,6 +145,7 @@ public final class Coordinator implements Machine {
     repairStore.open().stream()
         .filter(plan -> plan.kind == Repair.Kind.PROBE)
         .forEach(repairStore::discard);
+    redos.redraftEarlier(staging, now);
     RestoredOrders.takeOver(lastRestore, repairStore, now);
     new RunningRelease(staging).note(catalog.fingerprint());
     directiveSender = new DirectiveSender(post, reports, reportValidator);

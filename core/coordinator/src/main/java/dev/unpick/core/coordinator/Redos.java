@@ -1,6 +1,7 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.HistoryLost;
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.api.Control;
@@ -76,6 +77,36 @@ final class Redos {
     unchecked.values().removeIf(HistoryLost::hasEnd);
     if (!unchecked.isEmpty()) {
       begin(done.epoch() + 1, List.of(), false, unchecked, now);
+    }
+  }
+
+  /**
+   * Has the open repairs of releases up to 0.4.0 drafted again from their orders, since their
+   * drafts may be those of 0.3.0, which are not read. Only a store's first leader finds any.
+   */
+  void redraftEarlier(Staging staging, long now) {
+    long last = staging.register(Spaces.META, Tables.Meta.PHASES_CONVERTED, Codec.NUMBER, 0L).get();
+    Register<Long> redrafted =
+        staging.register(Spaces.META, Tables.Meta.REDRAFTED_THROUGH, Codec.NUMBER, 0L);
+    if (redrafted.get() < last) {
+      redrafted.set(last);
+      for (Repair repair : repairStore.open()) {
+        if (repair.id <= last && repair.attempt != null) {
+          draftAgain(repair, now);
+        }
+      }
+    }
+  }
+
+  private void draftAgain(Repair repair, long now) {
+    if (repair.phase().mayHavePublished()) {
+      begin(repairStore.coordinatorState().lastDone + 1, List.of(), false, Map.of(), now);
+      return;
+    }
+    boolean hadItsTurn = repair.phase().isApplying();
+    repairStore.redraft(repair);
+    if (hadItsTurn) {
+      repairStore.start(repair);
     }
   }
 

@@ -114,12 +114,17 @@ public final class Listings {
    * expired.
    */
   public @Nullable Position next(long repair, Position after, long mask) {
-    var old = earlier.next(repair, after, mask);
-    Position next = old == null ? null : old.position();
+    Position next = nextWhole(repair, after, mask);
     for (long epoch : revisions.epochsOf(repair)) {
       next = Position.earlier(next, nextOfEpoch(epoch, after, mask));
     }
     return next;
+  }
+
+  /** The same among those that 0.3.0 has published, whose listings have no epoch. */
+  public @Nullable Position nextWhole(long repair, Position after, long mask) {
+    var item = earlier.next(repair, after, mask);
+    return item == null ? null : item.position();
   }
 
   /** The same for a closed epoch. */

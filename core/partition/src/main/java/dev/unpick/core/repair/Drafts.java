@@ -2,7 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Listings;
-import dev.unpick.core.replay.KeyReplay;
+import dev.unpick.core.replay.VisitedAction;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Position;
@@ -75,7 +75,7 @@ public final class Drafts {
     Revised drafted = (ref == null ? stored : stored.plus(ref)).revised();
     return drafted == null
         ? null
-        : KeyReplay.offered(
+        : VisitedAction.lastOffered(
             drafted, ref == null ? null : stored.blocks().entry(ref, drafted.action()));
   }
 

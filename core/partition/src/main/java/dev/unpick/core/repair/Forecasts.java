@@ -44,16 +44,12 @@ final class Forecasts {
   Forecasts(
       Staging staging, int space, long epoch, Outbox outbox, Tallies tallies, Rulings rulings) {
     this.rulings = rulings;
-    stored = table(staging, space);
+    stored = staging.table(space, Tables.Epoch.FORECASTS, Keys::of, CODEC);
     money = staging.table(space, Tables.Epoch.FORECAST_MONEY, Keys::of, ControlCodec.SUMS);
     holdings = Holdings.ofOpenEpoch(staging, epoch);
     this.outbox = outbox;
     this.tallies = tallies;
     twins = new TwinForecasts(staging, space, tallies);
-  }
-
-  static StateTable<Position, List<Forecast>> table(Staging staging, int space) {
-    return staging.table(space, Tables.Epoch.FORECASTS, Keys::of, CODEC);
   }
 
   boolean has(Position position) {

@@ -5,7 +5,6 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.replay.Setting;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Tables;
 
@@ -18,7 +17,6 @@ final class JobContexts {
   private final Register<AttemptPhase> phase;
   private final Seal seal;
   private final Register<Long> lastJob;
-  private final boolean inherited;
 
   JobContexts(
       Parts parts,
@@ -35,11 +33,6 @@ final class JobContexts {
     this.rulings = rulings;
     this.remote = remote;
     lastJob = parts.staging().register(space, Tables.Epoch.LAST_JOB, Codec.NUMBER, 0L);
-    inherited = inheritedBatches(parts.staging(), space).get() > 0;
-  }
-
-  static Register<Long> inheritedBatches(Staging staging, int space) {
-    return staging.register(space, Tables.Epoch.INHERITED_BATCHES, Codec.NUMBER, 0L);
   }
 
   /** A number that no job has had. */
@@ -50,7 +43,7 @@ final class JobContexts {
 
   /** See {@link Setting#trustsReads}. */
   boolean trustsReads() {
-    return !inherited && !rulings.redoes();
+    return !rulings.redoes();
   }
 
   Setting forJob(long through) {
@@ -72,7 +65,6 @@ final class JobContexts {
         parts.settings().sliceSteps(),
         phase.get().publishes(),
         phase.get() == AttemptPhase.ENDING_ALONE,
-        inherited,
         trustsReads());
   }
 

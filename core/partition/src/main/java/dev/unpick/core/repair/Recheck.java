@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * In a {@linkplain Directive.Redo redo}, goes through the actions that this partition has revised
@@ -32,9 +33,14 @@ import java.util.function.Predicate;
  */
 final class Recheck {
   private static final long ALL = Long.MAX_VALUE;
+
+  /** Stands among the epochs for the one in which 0.3.0 has published a part of this repair. */
+  private static final long DROPPED = 0;
+
   private static final int MOST_REMEMBERED_ROWS = 16_384;
 
   private final Parts parts;
+  private final Rulings rulings;
   private final Drafts drafts;
   private final RepairQueue queue;
   private final Messenger messenger;
@@ -61,6 +67,7 @@ final class Recheck {
   Recheck(
       Parts parts,
       int space,
+      Rulings rulings,
       Drafts drafts,
       RepairQueue queue,
       Messenger messenger,
@@ -71,6 +78,7 @@ final class Recheck {
       Register<Long> horizon) {
     this.trail = trail;
     this.parts = parts;
+    this.rulings = rulings;
     this.drafts = drafts;
     this.queue = queue;
     this.messenger = messenger;
@@ -87,7 +95,11 @@ final class Recheck {
   }
 
   void begin(long fromEpoch) {
-    epochs.set(parts.history().revisions().keptFrom(fromEpoch));
+    var all = new ArrayList<>(parts.history().revisions().keptFrom(fromEpoch));
+    if (next(DROPPED, Position.START) != null) {
+      all.addFirst(DROPPED);
+    }
+    epochs.set(List.copyOf(all));
     corrected.set(Math.max(0, horizon.get() - 1));
     notBefore = parts.staging().openBatch();
   }
@@ -120,7 +132,7 @@ final class Recheck {
     }
     while (!epochs.get().isEmpty() && !quota.isSpent()) {
       Position after = Position.max(reached.get(), Position.before(horizon.get()));
-      Position next = parts.listings().nextOfEpoch(epochs.get().getFirst(), after, Cells.ALL);
+      Position next = next(epochs.get().getFirst(), after);
       if (next != null) {
         reached.set(next);
       } else if (trail.remind(epochs.get().getFirst(), horizon.get(), quota)) {
@@ -131,6 +143,12 @@ final class Recheck {
       quota.spend(revised == null ? 0 : recheck(revised));
     }
     return true;
+  }
+
+  private @Nullable Position next(long epoch, Position after) {
+    return epoch == DROPPED
+        ? parts.listings().nextWhole(rulings.repair(), after, Cells.ALL)
+        : parts.listings().nextOfEpoch(epoch, after, Cells.ALL);
   }
 
   private boolean isDone() {
@@ -150,7 +168,9 @@ final class Recheck {
     }
     // A source that has lost the repair behind a value sees no change in it, and sends no notice.
     revised.current().reads().remotes().forEach(notices::doubt);
-    queue.add(action.key(), position, Visit.PLAIN);
+    // A dropped epoch has not ended alone, so its key's later actions may not have been visited.
+    queue.add(
+        action.key(), position, epochs.get().getFirst() == DROPPED ? Visit.REBASED : Visit.PLAIN);
     resend(revised, _ -> true);
     long chars = 0;
     for (Run run : runsOf(revised)) {

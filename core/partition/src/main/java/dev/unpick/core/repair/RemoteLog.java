@@ -49,12 +49,8 @@ final class RemoteLog {
     if (anySaved.get() != 0) {
       remote.heedStore();
     }
-    log = log(staging, space);
+    log = new PendingLog<>(staging, space, Tables.Epoch.REMOTE_CELLS, Assignment.CODEC);
     log.recover(entry -> apply(kept.apply(entry.item()), entry));
-  }
-
-  static PendingLog<Assignment> log(Staging staging, int space) {
-    return new PendingLog<>(staging, space, Tables.Epoch.REMOTE_CELLS, Assignment.CODEC);
   }
 
   PendingLog.Entry<Assignment> assign(Assignment said) {

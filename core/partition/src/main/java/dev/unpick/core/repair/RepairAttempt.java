@@ -158,7 +158,8 @@ public final class RepairAttempt {
     var trail = new OrderTrail(parts.settings(), staging, number, drafts, messenger);
     var recheck =
         new Recheck(
-            parts, space, drafts, queue, messenger, notices, findings, guesses, trail, horizon);
+            parts, space, rulings, drafts, queue, messenger, notices, findings, guesses, trail,
+            horizon);
     redoing = new Redoing(recheck, losses, trail, orphans);
     arrivals =
         new Arrivals(

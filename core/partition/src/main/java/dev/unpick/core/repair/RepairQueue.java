@@ -84,7 +84,7 @@ final class RepairQueue {
     this.keys = keys;
     used = new UsedCells(staging, epoch);
     ample = AMPLE_PER_SLICE_STEP * settings.sliceSteps();
-    log = log(staging, Spaces.ofEpoch(epoch));
+    log = new PendingLog<>(staging, Spaces.ofEpoch(epoch), Tables.Epoch.QUEUE, CODEC);
     var recovered = new ArrayList<PendingLog.Entry<Queued>>();
     log.recover(recovered::add);
     for (PendingLog.Entry<Queued> entry : recovered) {
@@ -271,10 +271,6 @@ final class RepairQueue {
     long least = (long) ample * ORDINARY_VISIT_BYTES;
     return weight
         >= (paced ? MOST_BYTES : Math.clamp(memoryBudget.queuedVisits(), least, MOST_BYTES));
-  }
-
-  static PendingLog<Queued> log(Staging staging, int space) {
-    return new PendingLog<>(staging, space, Tables.Epoch.QUEUE, CODEC);
   }
 
   /** Call it before each seal. */

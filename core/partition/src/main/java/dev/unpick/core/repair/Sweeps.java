@@ -76,7 +76,7 @@ final class Sweeps {
     this.queue = queue;
     this.drafts = drafts;
     seedsPerJob = SEEDS_PER_SLICE_STEP * settings.sliceSteps();
-    log = log(staging, space);
+    log = new PendingLog<>(staging, space, Tables.Epoch.SWEEPS, Sweep.CODEC);
     log.recover(entry -> file(entry, 0));
   }
 
@@ -144,10 +144,6 @@ final class Sweeps {
     return sweep.mask() == 0 && !sweep.after().isLive()
         ? jobs.seenByAll()
         : staging.committedBatch();
-  }
-
-  static PendingLog<Sweep> log(Staging staging, int space) {
-    return new PendingLog<>(staging, space, Tables.Epoch.SWEEPS, Sweep.CODEC);
   }
 
   /** Call it before each seal. */

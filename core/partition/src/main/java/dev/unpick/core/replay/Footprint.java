@@ -49,21 +49,6 @@ final class Footprint {
     }
   }
 
-  /** Stands for an earlier release's steps. They equal no others, so each cell is told anew. */
-  static List<Step> unknown(Schema schema, Run published, Run drafted) {
-    var steps = new ArrayList<Step>();
-    Differences.forEachRow(
-        published,
-        drafted,
-        (row, old, write) -> {
-          long cells = Write.differences(old, write) & schema.cells(row.table());
-          for (; cells != 0; cells &= cells - 1) {
-            steps.add(Step.of(row, Cells.first(cells), Step.Kind.VALUE, -1));
-          }
-        });
-    return steps;
-  }
-
   private void addSteps(RowRef row, @Nullable Write old, @Nullable Write write) {
     DraftRow known = view.draft.find(row);
     long sets = (old == null ? 0 : old.setMask()) | (write == null ? 0 : write.setMask());

@@ -92,9 +92,6 @@ public final class KeyDraft {
     /** A plan stood in for one of its serial numbers. */
     static final int PREVIEWS = 64;
 
-    /** Its revision is still an earlier release's, since it waits for an answer. */
-    static final int INHERITED = 128;
-
     /** A part of the key has switched, so history may not have what its published run has read. */
     static final int REBASED = 256;
 

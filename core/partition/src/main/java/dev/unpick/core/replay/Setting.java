@@ -17,9 +17,8 @@ import java.util.BitSet;
  * @param questions only for publishing
  * @param readTables by table, whether another action may hold a read of it, and so be owed notices
  * @param alone whether the epoch is ending without other partitions, so that no answer will come
- * @param inherited whether an earlier release has published half of the epoch
  * @param trustsReads whether history's recorded reads are what history has at their positions. Only
- *     an epoch that is inherited, or has ended alone, leaves them otherwise
+ *     an epoch that was given up half published leaves them otherwise
  */
 public record Setting(
     int partition,
@@ -39,7 +38,6 @@ public record Setting(
     int sliceSteps,
     boolean applying,
     boolean alone,
-    boolean inherited,
     boolean trustsReads) {
   /** How many entries of one key are worth publishing before the key can switch. */
   int stageEntries() {

@@ -6,7 +6,6 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Revision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param cursors those that go on to later actions afterwards
  * @param offer a new input from its parent
  * @param asks other actions' questions about the key's rows
- * @param inherited what an earlier release had made of it, and told others
  * @param recorded the action, if it has been loaded anyway; this is not stored
  * @param serials the new numbers that its replay has been granted; nor are these
  */
@@ -30,12 +28,11 @@ public record Visit(
     List<Cursor> cursors,
     @Nullable Offer offer,
     List<Asked> asks,
-    @Nullable Revision inherited,
     @Nullable Action recorded,
     List<SerialGrant> serials) {
   public static final Visit PLAIN = of(null, null);
   public static final Visit REBASED =
-      new Visit(true, true, List.of(), null, List.of(), null, null, List.of());
+      new Visit(true, true, List.of(), null, List.of(), null, List.of());
 
   public static final Codec<Visit> CODEC =
       new Codec<>(
@@ -44,18 +41,15 @@ public record Visit(
                   .list(visit.cursors, Cursor.CODEC.writer())
                   .optional(visit.offer, Offer.CODEC.writer())
                   .list(visit.asks, Asked::write)
-                  .optional(visit.inherited, HistoryCodec.REVISION.writer()),
+                  .flag(false),
           in -> {
             long kind = in.number();
-            return new Visit(
-                kind > 0,
-                kind == 2,
-                in.list(Cursor.CODEC.reader()),
-                in.optional(Offer.CODEC.reader()),
-                in.list(Asked::read),
-                in.optional(HistoryCodec.REVISION.reader()),
-                null,
-                List.of());
+            List<Cursor> cursors = in.list(Cursor.CODEC.reader());
+            Offer offer = in.optional(Offer.CODEC.reader());
+            List<Asked> asks = in.list(Asked::read);
+            // Releases up to 0.6.0 could keep a draft of 0.3.0 here.
+            var _ = in.optional(HistoryCodec.REVISION.reader());
+            return new Visit(kind > 0, kind == 2, cursors, offer, asks, null, List.of());
           });
 
   /**
@@ -88,24 +82,19 @@ public record Visit(
     boolean small =
         recorded != null
             && recorded.run().loadedChars() + recorded.run().outputChars() <= QuotaMeter.ORDINARY;
-    return new Visit(
-        true, false, List.of(), offer, List.of(), null, small ? recorded : null, List.of());
-  }
-
-  public static Visit inheriting(Offer offer, @Nullable Revision draft) {
-    return new Visit(true, false, List.of(), offer, List.of(), draft, null, List.of());
+    return new Visit(true, false, List.of(), offer, List.of(), small ? recorded : null, List.of());
   }
 
   public static Visit of(Cursor cursor) {
-    return new Visit(true, false, List.of(cursor), null, List.of(), null, null, List.of());
+    return new Visit(true, false, List.of(cursor), null, List.of(), null, List.of());
   }
 
   public static Visit of(Asked asked) {
-    return new Visit(false, false, List.of(), null, List.of(asked), null, null, List.of());
+    return new Visit(false, false, List.of(), null, List.of(asked), null, List.of());
   }
 
   public static Visit of(List<SerialGrant> granted) {
-    return new Visit(true, false, List.of(), null, List.of(), null, null, granted);
+    return new Visit(true, false, List.of(), null, List.of(), null, granted);
   }
 
   public Visit plus(Visit later) {
@@ -117,7 +106,6 @@ public record Visit(
         all,
         later.offer == null ? offer : later.offer,
         join(asks, later.asks),
-        inherited == null ? later.inherited : inherited,
         recorded == null ? later.recorded : recorded,
         join(serials, later.serials));
   }
@@ -129,14 +117,14 @@ public record Visit(
     }
     var ending = new ArrayList<>(cursors);
     ending.replaceAll(cursor -> cursor.endingBy(clock));
-    return new Visit(judged, rebased, ending, offer, asks, inherited, recorded, serials);
+    return new Visit(judged, rebased, ending, offer, asks, recorded, serials);
   }
 
   /** The same, without the action. */
   public Visit unloaded() {
     return recorded == null
         ? this
-        : new Visit(judged, rebased, cursors, offer, asks, inherited, null, serials);
+        : new Visit(judged, rebased, cursors, offer, asks, null, serials);
   }
 
   /** What is left once the first ask has been answered. */
@@ -147,7 +135,6 @@ public record Visit(
         cursors,
         offer,
         List.copyOf(asks.subList(1, asks.size())),
-        inherited,
         recorded,
         serials);
   }

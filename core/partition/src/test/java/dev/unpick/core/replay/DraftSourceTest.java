@@ -113,7 +113,6 @@ final class DraftSourceTest {
             1,
             true,
             false,
-            false,
             true);
     return new KeyView(
         new JobResources(setting, new JobStore(store, Workers.INLINE)),

@@ -96,7 +96,6 @@ final class KeyReplayTest {
         1,
         true,
         false,
-        false,
         true);
   }
 }

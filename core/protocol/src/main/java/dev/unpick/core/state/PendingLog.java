@@ -93,12 +93,6 @@ public final class PendingLog<T> {
     }
   }
 
-  /** Instead of recovering, numbers its chunks after one that is higher than all so far. */
-  public PendingLog<T> after(long chunk) {
-    lastChunk = chunk;
-    return this;
-  }
-
   /** The item must not change. */
   public Entry<T> add(T item) {
     var entry = new Entry<>(item);

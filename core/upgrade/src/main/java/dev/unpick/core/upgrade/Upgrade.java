@@ -18,7 +18,7 @@ public final class Upgrade {
   private static final long FOURTH = 4;
 
   private static final List<Conversion> FROM_FIRST =
-      List.of(new EarlierCode(), new EarlierTexts(), new RevocationLists());
+      List.of(new OpenEpochs(), new EarlierCode(), new EarlierTexts(), new RevocationLists());
 
   /** These also meet what {@link #FROM_FIRST} has just written, in today's encodings. */
   private static final List<Conversion> FROM_SECOND =
@@ -62,9 +62,7 @@ public final class Upgrade {
   /** Adds the next step to the open batch. A format's last step raises the store's format. */
   public static void stage(int group, Catalog catalog, Staging staging) {
     long format = ValueFormat.of(staging.store());
-    if (format == ValueFormat.FIRST
-        && (OpenEpochs.convertSome(group, staging)
-            || PublishedVerdicts.convertSome(group, staging))) {
+    if (format == ValueFormat.FIRST && PublishedVerdicts.convertSome(group, staging)) {
       return;
     }
     if (format == THIRD && RepairPhases.convertSome(group, staging)) {
