@@ -91,6 +91,16 @@ final class FixByHandTest extends FixLists {
   }
 
   @Test
+  void norIsARowMadeAnewThatIsAmendedAndThenUndone() {
+    depot.charge("till", 30);
+    ActionId wipe = unpick.as("bot").call(Depot.RENEW, new Depot.Payment("ann", 0)).action();
+    ActionId again = depot.charge("clerk", 30);
+    unpick.amend(Depot.change(wipe, "amount", 4));
+
+    assertThat(items(unpick.revoke("bot"))).extracting(QuestionItem::action).contains(again);
+  }
+
+  @Test
   void eachRepairThatBringsAFixBackListsIt() {
     ActionId fix = spoilAndFix();
     unpick.revoke("bot");

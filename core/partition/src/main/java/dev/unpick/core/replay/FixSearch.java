@@ -129,7 +129,7 @@ public final class FixSearch {
     Revised action = movedBefore ? repaired.apply(position) : null;
     long first = action == null ? 0 : amountOf(action.action().run());
     Revision away =
-        action == null || amountOf(action.current()) != first || setsAnew(action)
+        action == null || amountOf(action.current()) != first || setsOtherwise(action)
             ? null
             : action.revisions().stream()
                 .filter(each -> amountOf(each.run()) != first)
@@ -153,14 +153,14 @@ public final class FixSearch {
         : Position.max(position, takenAwayAt(position, move));
   }
 
-  /** A set adds nothing, whatever its value. */
-  private boolean setsAnew(Revised action) {
-    Write now = action.current().write(row);
-    Write first = action.action().run().write(row);
-    return now != null
-        && now.sets(cell)
-        && !now.isWholeRow()
-        && (first == null || !first.values().get(cell).equals(now.values().get(cell)));
+  /** A set that comes, goes or changes gives no add back, whatever its value. */
+  private boolean setsOtherwise(Revised action) {
+    return !Objects.equals(valueSetBy(action.current()), valueSetBy(action.action().run()));
+  }
+
+  private @Nullable Long valueSetBy(Run run) {
+    Write write = run.write(row);
+    return write != null && write.sets(cell) ? write.values().get(cell).count() : null;
   }
 
   private Position takenAwayAt(Position add, MovedCounter move) {
