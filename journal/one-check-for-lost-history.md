@@ -36,3 +36,9 @@ in the whole cluster. A partition that has found one loss pings everybody, since
 - The new timing made `SetbackTest` throw in 2 of 205 runs, both of seed 181. A redo's first job read the store before the last step of an epoch that had ended alone was committed. An epoch now closes only after that.
 - A callee that went back too forgot the calls that it was to undo, and the caller had already disowned their stamp. The caller now repeats its loss in every answer.
 - A replaced leader took each echo of its successor for a new loss, skipped a second each time, and spread that through its fetches, which wait for no commit. One simulated clock was 17 s ahead after 0.8 s. A leader that has found a loss now sends nothing early until that is committed.
+
+## A message from before the loss was known
+
+A leader that has lost history sends packets under old numbers until a peer tells it. Once it has disowned the lost stamp, the peer takes its messages again, but not those that it sent before.
+That bound was only in the peer's memory. In seed 761319729774 (1 of 4,673) the peer changed its leader, and a copy of an early message came 90 ms late. Its calls ran ahead of those that were fetched again, out of their lane's order.
+The bound is now stored with the last stamp heard. `HistoryCheckTest` fails without that.

@@ -253,7 +253,8 @@ final class Calls {
     }
     Sent first = waiting.getFirst();
     if (!sent.equals(first)) {
-      findings.add(BROKEN_CALL, 1, () -> action + " overtook " + first.call);
+      findings.add(
+          BROKEN_CALL, 1, () -> action + " overtook " + first.call + " of " + first.parent);
     }
     waiting.remove(sent);
     if (waiting.isEmpty()) {

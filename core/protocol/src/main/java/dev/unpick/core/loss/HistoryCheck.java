@@ -55,20 +55,26 @@ public final class HistoryCheck {
     default void leaderChanged(int peer, Envelope.Stamps stamps, boolean whole) {}
   }
 
-  /** See {@link Envelope.Stamps}. */
-  private record Heard(Stamp stamp, long lastActions) {
-    static final Heard NONE = new Heard(Stamp.NONE, 0);
+  /**
+   * See {@link Envelope.Stamps}.
+   *
+   * @param disownedIn the batch of that leader's first message to disown a stamp, or 0. What it
+   *     sent before does not allow for that loss
+   */
+  private record Heard(Stamp stamp, long lastActions, long disownedIn) {
+    static final Heard NONE = new Heard(Stamp.NONE, 0, 0);
     static final Codec<Heard> CODEC = new Codec<>(Heard::write, Heard::read);
 
     private static void write(Encoder out, Heard heard) {
       Stamp.CODEC.writer().accept(out, heard.stamp);
-      out.number(heard.lastActions);
+      out.number(heard.lastActions).number(heard.disownedIn);
     }
 
-    /** Format 3 has only the stamp. */
+    /** Format 3 has only the stamp, and formats 4 and 5 lack the last number. */
     private static Heard read(Decoder in) {
       Stamp stamp = Stamp.CODEC.reader().apply(in);
-      return new Heard(stamp, in.hasMore() ? in.number() : stamp.batch());
+      return new Heard(
+          stamp, in.hasMore() ? in.number() : stamp.batch(), in.hasMore() ? in.number() : 0);
     }
   }
 
@@ -87,9 +93,6 @@ public final class HistoryCheck {
 
   /** By peer, what it last said that it has heard of this group. */
   private final Map<Integer, Stamp> echoes = new HashMap<>();
-
-  /** What a leader sent before it disowned a stamp does not allow for that loss. */
-  private final Map<Integer, Stamp> disownedIn = new HashMap<>();
 
   /**
    * @param mark see {@link Stamp#mark}
@@ -133,9 +136,11 @@ public final class HistoryCheck {
     Heard before = Objects.requireNonNullElse(heard.get(peer), Heard.NONE);
     Stamp last = before.stamp;
     Stamp next = stamps.own();
+    long disownedIn = before.disownedIn;
     if (last.tenure() != next.tenure()) {
+      disownedIn = 0;
       if (stamps.disowned().covers(last) && !last.equals(Stamp.NONE)) {
-        disownedIn.put(peer, next);
+        disownedIn = next.batch();
         if (!stamps.follow(new Stamp(last.tenure(), before.lastActions, 0))) {
           listener.peerLostActions(peer, last.mark());
         }
@@ -145,10 +150,9 @@ public final class HistoryCheck {
       listener.leaderChanged(peer, stamps, stamps.follow(last));
     }
     if (!last.covers(next)) {
-      heard.putLazily(peer, new Heard(next, stamps.lastActions()));
+      heard.putLazily(peer, new Heard(next, stamps.lastActions(), disownedIn));
     }
-    Stamp first = disownedIn.getOrDefault(peer, Stamp.NONE);
-    return first.tenure() != next.tenure() || next.covers(first);
+    return next.batch() >= disownedIn;
   }
 
   private boolean checkEcho(int peer, Stamp echo, long now) {
