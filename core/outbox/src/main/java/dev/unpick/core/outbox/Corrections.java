@@ -9,9 +9,14 @@ record Corrections(OutboxStore book, Reconciler reconciler, Family family) {
   /** Records that what an entry holds is about to be corrected. */
   ConfirmedCorrection note(Entry entry, String key, Run.@Nullable Effect after) {
     Entry origin = family.originOf(entry);
-    var told =
-        new ConfirmedCorrection(
-            reconciler.heldKey(entry), key, Objects.requireNonNull(entry.held), after, false);
+    String message = reconciler.heldKey(entry);
+    Run.Effect held = Objects.requireNonNull(entry.held);
+    if (WriteOffs.mayHaveComeLast(entry)) {
+      // Should this one fail, the recipient may believe the late step, whatever was confirmed since.
+      var late = new ConfirmedCorrection(message, entry.id.name(), held, held, false);
+      origin.told = Entry.plus(origin.told, late);
+    }
+    var told = new ConfirmedCorrection(message, key, held, after, false);
     origin.told = Entry.plus(origin.told, told);
     if (entry.listings.stream().noneMatch(Entry.Listing::mayBeCompensated)) {
       entry.correctedAgain(key);

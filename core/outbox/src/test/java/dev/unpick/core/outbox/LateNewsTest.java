@@ -102,6 +102,27 @@ class LateNewsTest {
   }
 
   @Test
+  void aCorrectionThatMayHaveComeLastStillCounts_ifTheOneThatMakesUpForItFails() {
+    EffectId id = rig.delivered(effect(MAIL, "ann", "1"));
+    rig.repair(id, effect(MAIL, "ann", "2"));
+    Attempt late = inDoubt();
+    rig.repair(id, null);
+    rig.soon();
+    say(Resolution.LOST);
+    Attempt withdrawal = rig.next();
+    rig.answer(late, DONE);
+    rig.answer(withdrawal, DONE);
+    EffectId asked = rig.parked().getFirst().id();
+    say(Resolution.SEND);
+    rig.answer(rig.next(), DONE);
+
+    assertThat(rig.resolve(Resolution.FAILED, "", asked)).isInstanceOf(Reply.Accepted.class);
+    rig.repair(id, effect(MAIL, "ann", "3"));
+
+    assertThat(text(rig.next().payload())).isEqualTo("2>null");
+  }
+
+  @Test
   void aRefundThatWasCalledLostAndArrivesIsAskedAbout_thoughThePaymentIsRightAgain() {
     EffectId id = rig.delivered(effect(CHARGE, "ann", "99"));
     rig.repair(id, null);
