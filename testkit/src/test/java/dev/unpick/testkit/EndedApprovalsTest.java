@@ -169,5 +169,8 @@ final class EndedApprovalsTest {
 
     assertThat(unpick.get(shop.price, "tea")).isEqualTo(200L);
     assertThat(shop.cents(shop.charge)).containsExactly(300L);
+    RepairView.Reversal takeBack = unpick.show(plan).reversals().getFirst();
+    assertThat(unpick.order(new Control.Show(takeBack.repair())).next().need())
+        .contains("The approval of repair %d has ended. It was stopped".formatted(plan.id()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.history.Ruling;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.EffectViews;
 import dev.unpick.core.outbox.Outbox;
@@ -60,7 +61,7 @@ final class LimitsHold implements Checker {
         mostNeeded.merge(repair.id(), repair.total().outside(), Math::max);
       }
       // A loss or a stop ends an approval, and the limit that is then shown is for further effects.
-      if (!repair.hasLapsed() || repair.needed() == null) {
+      if (repair.needed() == null || !(repair.hasLapsed() || payerHasLapsed(repair))) {
         approved.put(repair.id(), repair.outsideLimit());
       }
       Long limit = approved.get(repair.id());
@@ -77,6 +78,16 @@ final class LimitsHold implements Checker {
       }
     }
     isWatched = true;
+  }
+
+  /** A take-back that waits shows the limit of the stopped repair, whose approval it spends. */
+  private boolean payerHasLapsed(RepairView repair) {
+    return repair.rulings().stream()
+        .anyMatch(
+            it ->
+                it instanceof Ruling.TakeBack back
+                    && back.stopped()
+                    && repairs.of(back.repair()).view.hasLapsed());
   }
 
   /** After a loss, history lacks some of what was rightly counted. */

@@ -111,6 +111,10 @@ record Guidance(
       passed.add(ApprovalLimits.of(limited).moneyText());
     }
     text += passed.isEmpty() ? "." : ", past its limit of " + String.join(" and ", passed) + ".";
+    RepairView.Order last = limited.orders.getLast();
+    if (limited.id != repair.id && last.command().equals("lapse")) {
+      text += " The approval of repair %d has ended. %s".formatted(limited.id, last.reason());
+    }
     Claimed gone = granted();
     if (gone.count() > 0) {
       String sent = new RepairView.Total(gone.count(), gone.money()).text();
