@@ -51,15 +51,25 @@ What it may write is then held too. By induction, every action that the absent s
 - Where services are down in turn, an action that relies on one may only make the calls that each of them could have caused.
 - A repair that 0.6.0 had partly published in an outage has no guard for those fields.
 
-## Open
+## A large batch
 
-Two of 710 fresh seeds of `--outages` fail `OutagesHoldUpLittle`, since a write waits for the whole outage: 24898271873 and 767110397252. None of them showed a third value.
-In the first, the write reads a wrong value that is outside the reach and has not switched. What it writes is outside the reach too, and no new seal adds that. The second was not traced.
-Letting it in would open a short window, until it is drafted, in which a reader of its writes is not known to rely. The fix would be to add its handler's writes to the next reach.
+1,500 fresh seeds of `--outages` (from 637868377440) showed no third value. Seven failed `OutagesHoldUpLittle`, since a write waited for the whole outage. One more seed, from a mixed batch, did show a third value.
+
+**That one (761319728301): code that is deployed in the outage.** The argument says that a handler which the absent can call has its fields held under every key. A later release of that handler wrote a field that had switched. The absent service came back, its calls arrived ahead of their amendments, and they ran the new code.
+Such a call now relies on the absent, like one whose amendment has arrived. It must be callable in every stored reach, since whatever can still change lies in all of them. `DeployedInAnOutageTest` showed -7 for 1 before.
+
+**The waits.** We traced three (24898271873, 767110397252, 761319726290), and they have one form. An action wrote a field that is out of reach together with one that is held, so both wait: no action is half repaired. A write then reads the first, which is known to be wrong, and may write or call outside the reach.
+
+| Option | |
+|---|---|
+| Let it in | Wrong if it may call: the call's corrected input can change a field that has switched under any key. With writes alone there is a short window, until it is drafted, in which a reader of them is not known to rely |
+| Add its handler's writes to the next reach | Every reader of those fields would then count as relying, and wait if it may call. That trades a rare wait for common ones. Argued, not built |
+| **Keep the wait** | Chosen. It reads a row under repair, which promise 5 lets us refuse. The manual and the checker had left the case out |
 
 Before the rule about amended calls, 250 fresh seeds had four failures, about two of them third values. That run was ended before it had printed its seeds, so we cannot say that this rule mends them.
 
 ## Checks
 
-`CellsSwitchWhole` had allowed any cut past the order, and now demands every live write so far. `OutagesHoldUpLittle` had allowed no lasting refusal. It now allows one only for a handler that reads what the absent can change, on a key that has switched or with calls.
+`CellsSwitchWhole` had allowed any cut past the order, and now demands every live write so far. `OutagesHoldUpLittle` had allowed no lasting refusal. It now allows one only once something has switched, and only in the manual's cases: the handler reads a field that waits under that key or elsewhere, and may write a field that has switched under that key, or may call; or the field only waits with another.
+It cannot ask which calls the absent could cause, since its own reach is wider than the engine's and has them all.
 `SwitchGuardTest` has a story for each form. Seed 132 of `--outages` catches the planted fault `write-spoils-a-switch`.

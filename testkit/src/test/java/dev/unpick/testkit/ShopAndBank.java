@@ -99,7 +99,7 @@ final class ShopAndBank {
     context.call("checked", CHECKED, new In(in.key, in.number > limit(context) ? 1 : 0));
   }
 
-  private static void seize(Context context, In in) {
+  static void seize(Context context, In in) {
     if (limit(context) > 0) {
       context.call("move", MOVE, new In(in.key, -in.number));
     }

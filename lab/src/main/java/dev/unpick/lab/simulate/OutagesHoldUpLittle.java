@@ -1,5 +1,8 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.history.Write;
+import dev.unpick.model.history.Revised;
+import java.util.HashSet;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
@@ -9,7 +12,6 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
-import dev.unpick.model.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -99,23 +101,36 @@ final class OutagesHoldUpLittle implements Checker {
     }
   }
 
-  /** It relies on the absent, and its key has switched, or it may call one that has. */
   private boolean couldSpoilASwitch(int partition, Command.Invoke invoke) {
+    List<ActionId> published =
+        repairs.publishing().stream().flatMap(it -> revisedBy(it).stream()).toList();
     Deployment service = application.catalog().ofPartition(partition);
-    Reach reach = Reach.follow(absent, application, replicas.stores());
     String key = Json.read(invoke.input(), Blueprint.Job.class).key();
-    return reach.changesReadsOf(service, invoke.handler())
-        && repairs.publishing().stream()
-            .flatMap(it -> revisedBy(it).stream())
-            .anyMatch(
-                it ->
-                    reach.mayCall(service, invoke.handler())
-                        || (it.partition() == partition && keyOf(it).equals(key)));
+    var switched = new HashSet<String>();
+    published.stream()
+        .filter(it -> it.partition() == partition)
+        .map(it -> Objects.requireNonNull(archive(partition).revised(it.position())))
+        .filter(it -> it.action().key().equals(key))
+        .forEach(it -> addChangedFields(service, it, switched));
+    return !published.isEmpty()
+        && Reach.follow(absent, application, replicas.stores())
+            .mayHoldUp(service, invoke.handler(), key, switched);
   }
 
-  private String keyOf(ActionId revised) {
-    Store store = replicas.stores().get(revised.partition() - 1);
-    return Objects.requireNonNull(new Archive(store).revised(revised.position())).action().key();
+  /** Those of the writes that an action's last revision has changed. */
+  private static void addChangedFields(Deployment service, Revised revised, Set<String> fields) {
+    int count = revised.revisions().size();
+    List<Write> was =
+        (count == 1 ? revised.action().run() : revised.revisions().get(count - 2).run()).writes();
+    List<Write> is = revised.current().writes();
+    for (Write write : Stream.concat(was.stream(), is.stream()).toList()) {
+      int table = write.row().table();
+      for (int cell = 0; cell <= service.table(table).fields().size(); cell++) {
+        if (write.touches(cell) && !(was.contains(write) && is.contains(write))) {
+          fields.add(service.cellName(table, cell));
+        }
+      }
+    }
   }
 
   @Override
@@ -126,7 +141,7 @@ final class OutagesHoldUpLittle implements Checker {
         Set<ActionId> due = revisedBy(repair);
         due.removeIf(
             id -> id.position().clock() > stretch.lastClocks.getOrDefault(id.partition(), 0L));
-        due.removeAll(Reach.of(stretch.absent, application, replicas.stores()));
+        due.removeAll(Reach.follow(stretch.absent, application, replicas.stores()).heldActions());
         due.removeAll(stretch.published);
         require(
             due.isEmpty(),

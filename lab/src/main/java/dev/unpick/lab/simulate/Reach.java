@@ -59,32 +59,42 @@ final class Reach {
   private final Map<Key, Map<ActionId, Step>> keys = new HashMap<>();
   private final Set<String> reachedFields = new HashSet<>();
   private final Set<String> reachedCalls = new HashSet<>();
+  private final Set<ActionId> held = new HashSet<>();
+
+  /** By key, the fields that could change, and those that have to switch together with them. */
+  private final Map<Key, Set<String>> waiting = new HashMap<>();
 
   private Reach(Catalog catalog, Set<String> absent) {
     this.catalog = catalog;
     this.absent = absent;
   }
 
-  /** The stores are those of partition 1 and on. */
-  static Set<ActionId> of(
-      Set<String> absent, Application application, List<? extends Store> stores) {
-    Reach reach = follow(absent, application, stores);
-    var held = new HashSet<ActionId>();
-    reach.keys.values().forEach(actions -> reach.followWithinKey(actions, held));
+  Set<ActionId> heldActions() {
     return held;
   }
 
-  /** Whether a handler reads anything that the absent services could change. */
-  boolean changesReadsOf(Deployment service, String handler) {
+  /**
+   * Whether the manual lets a request wait for the absent services, once something has switched.
+   *
+   * @param switched the fields that have under its key
+   */
+  boolean mayHoldUp(Deployment service, String handler, String key, Set<String> switched) {
     Code code = code(service, handler);
-    return !Collections.disjoint(code.own, reachedFields)
-        || !Collections.disjoint(code.remote, reachedFields);
+    var relied = new HashSet<>(code.remote);
+    relied.removeIf(
+        field ->
+            !reachedFields.contains(field)
+                && waiting.values().stream().noneMatch(fields -> fields.contains(field)));
+    code.own.stream()
+        .filter(waiting.getOrDefault(new Key(service.name(), key), Set.of())::contains)
+        .forEach(relied::add);
+    return !reachedFields.containsAll(relied)
+        || (!relied.isEmpty() && !Collections.disjoint(code.writes, switched))
+        || (!code.calls.isEmpty()
+            && !(relied.isEmpty() && Collections.disjoint(code.own, reachedFields)));
   }
 
-  boolean mayCall(Deployment service, String handler) {
-    return !code(service, handler).calls.isEmpty();
-  }
-
+  /** The stores are those of partition 1 and on. */
   static Reach follow(Set<String> absent, Application application, List<? extends Store> stores) {
     var reach = new Reach(application.catalog(), absent);
     for (Catalog release : application.releases()) {
@@ -98,6 +108,7 @@ final class Reach {
       }
     }
     reach.followBetweenKeys();
+    reach.keys.forEach(reach::followWithinKey);
     return reach;
   }
 
@@ -192,11 +203,11 @@ final class Reach {
         || !Collections.disjoint(code.remote, reachedFields);
   }
 
-  private void followWithinKey(Map<ActionId, Step> actions, Set<ActionId> held) {
-    String service = actions.values().iterator().next().code.service;
+  private void followWithinKey(Key key, Map<ActionId, Step> actions) {
     var fields = new HashSet<String>();
+    waiting.put(key, fields);
     codes.values().stream()
-        .filter(code -> code.service.equals(service) && isCallable(code))
+        .filter(code -> code.service.equals(key.service) && isCallable(code))
         .forEach(code -> fields.addAll(code.writes));
     exhaust(
         actions.entrySet(),

@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.model.history.Origin;
 import dev.unpick.core.control.Outage;
 import dev.unpick.core.flow.Fields;
 import dev.unpick.core.flow.Flow;
@@ -163,12 +164,13 @@ final class SwitchGuard {
     }
     Flow flow = flowOf(action, run);
     Key key = of(action.key());
-    if (flow.writes().meets(key.switched) && (misread || reliesUnder(key, flow))) {
+    boolean mayChange = misread || mayBeAmended(action);
+    if (flow.writes().meets(key.switched) && (mayChange || reliesUnder(key, flow))) {
       return true;
     }
     String service = parts.service().name();
     Limit last = limits.get().getLast();
-    return (misread || last.reach.changesReads(service, flow, last.absent))
+    return (mayChange || last.reach.changesReads(service, flow, last.absent))
         && ((aboutToSwitch && !flow.writes().isEmpty())
             || last.isPassedBy(service, flow)
             || !limits.get().stream().allMatch(it -> it.reach.calls().include(flow.calls())));
@@ -191,10 +193,17 @@ final class SwitchGuard {
     Key key = of(action.key());
     if (!key.switched.isEmpty()) {
       Flow flow = flowOf(action, action.run());
-      if (misread || reliesUnder(key, flow)) {
+      if (misread || mayBeAmended(action) || reliesUnder(key, flow)) {
         hold(action.key(), flow.writes());
       }
     }
+  }
+
+  /** Such a call's handler was held under every key, but a later release of it may write more. */
+  private boolean mayBeAmended(Action action) {
+    return action.origin() instanceof Origin.Called
+        && limits.get().stream()
+            .allMatch(it -> it.reach.isCalled(parts.service().name(), action.handler()));
   }
 
   /**

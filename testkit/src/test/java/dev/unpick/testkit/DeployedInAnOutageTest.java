@@ -1,0 +1,74 @@
+package dev.unpick.testkit;
+
+import static dev.unpick.testkit.ShopAndBank.ACCOUNTS;
+import static dev.unpick.testkit.ShopAndBank.LIMIT;
+import static dev.unpick.testkit.ShopAndBank.MOVE;
+import static dev.unpick.testkit.ShopAndBank.ORDERS;
+import static dev.unpick.testkit.ShopAndBank.SEIZE;
+import static dev.unpick.testkit.ShopAndBank.STOCK;
+import static dev.unpick.testkit.ShopAndBank.VISITS;
+import static dev.unpick.testkit.ShopAndBank.handler;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.testkit.ShopAndBank.In;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A release may write more than the one under which fields have switched. */
+final class DeployedInAnOutageTest {
+  private static final int BANK = 2;
+  private static final Handler<In> FIRST =
+      handler(MOVE, (it, in) -> it.row(ORDERS, in.key()).add(STOCK, in.number())).writes(STOCK);
+  private static final Handler<In> SECOND =
+      Handler.of(MOVE, 2, (it, in) -> it.row(ORDERS, in.key()).set(VISITS, in.number()))
+          .writes(VISITS);
+
+  private static Catalog catalog(Service.Builder shop) {
+    return new Catalog()
+        .add(shop.build(), 1)
+        .add(
+            Service.named("bank")
+                .tables(ACCOUNTS)
+                .handler(handler(SEIZE, ShopAndBank::seize).calls(MOVE))
+                .build(),
+            1);
+  }
+
+  private static Service.Builder shop() {
+    return Service.named("shop").tables(ORDERS).handler(FIRST);
+  }
+
+  @Test
+  void aCallThatTheAbsentMayWithdrawWaits_ifItsNewCodeMayWriteWhatHasSwitched() {
+    TestCluster unpick = TestCluster.of(catalog(shop()), Settings.defaults("test"));
+    MemoryCluster cluster = unpick.cluster();
+    unpick.as("ann").insert(ACCOUNTS, "a", Map.of("limit", 0));
+    unpick.as("ann").insert(ORDERS, "a", Map.of("visits", 1));
+    unpick.as("bot").set(LIMIT, "a", 50L);
+    unpick.as("bot").set(VISITS, "a", 9L);
+    unpick.settleAfterEachWrite(false);
+    Network.Hold calls = cluster.network().hold((from, to) -> from == BANK && to == 1);
+    Network.Hold orders = cluster.network().hold((from, to) -> from + to == BANK && from != to);
+    unpick.as("ann").call(SEIZE, new In("a", 7));
+    RepairView repair = unpick.startRevoking("bot");
+    cluster.timeline().runFor(Duration.ofSeconds(3));
+    assertThat(unpick.get(VISITS, "a")).isEqualTo(1);
+
+    cluster.deploy(catalog(shop().handler(SECOND)));
+    cluster.group(1).restart();
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+    calls.release();
+    cluster.timeline().runFor(Duration.ofSeconds(3));
+
+    assertThat(unpick.get(VISITS, "a")).isEqualTo(1);
+    orders.release();
+    unpick.finish(repair);
+    assertThat(unpick.get(VISITS, "a")).isEqualTo(1);
+  }
+}
