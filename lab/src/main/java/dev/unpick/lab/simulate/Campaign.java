@@ -24,6 +24,7 @@ final class Campaign {
   private static final int PERCENT_WITH_OVERTAKING = 15;
   private static final int PERCENT_WITH_PAYMENTS = 20;
   private static final int PERCENT_WITH_MISTAKES = 8;
+  private static final int PERCENT_WITH_RESTARTS = 10;
 
   /**
    * A seed that failed.
@@ -56,6 +57,7 @@ final class Campaign {
   private boolean onlyLosses;
   private boolean onlyPayments;
   private boolean onlyMistakes;
+  private boolean onlyRestarts;
   private @Nullable Consumer<String> trace;
   private long finished;
   private long failures;
@@ -114,6 +116,12 @@ final class Campaign {
     return this;
   }
 
+  /** Gives every seed its run amid steady restarts, and no other. */
+  Campaign onlyRestarts() {
+    onlyRestarts = true;
+    return this;
+  }
+
   /** Has each run but the one about money tell what happens in it. */
   Campaign traced(Consumer<String> out) {
     trace = out;
@@ -127,6 +135,11 @@ final class Campaign {
     var runs = new ArrayList<>(Simulation.runsOf(seed));
     if (onlyMistakes) {
       return List.of(Feature.withMistakes(runs.getFirst()));
+    }
+    var restarts = new Dice(seed, "steady restarts");
+    Set<Feature> withRestarts = Feature.withRestarts(runs.getFirst(), restarts);
+    if (onlyRestarts) {
+      return List.of(withRestarts);
     }
     var outages = new Dice(seed, "long outages");
     Set<Feature> withOutages = Feature.withLongOutages(runs.getFirst(), outages);
@@ -165,6 +178,9 @@ final class Campaign {
     }
     if (new Dice(seed, "mistakes").percent(PERCENT_WITH_MISTAKES)) {
       runs.add(Feature.withMistakes(runs.getFirst()));
+    }
+    if (restarts.percent(PERCENT_WITH_RESTARTS)) {
+      runs.add(withRestarts);
     }
     return runs;
   }
@@ -225,6 +241,7 @@ final class Campaign {
               + (onlyOutages ? " --outages" : onlyOvertaking ? " --overtaking" : "")
               + (onlyLosses ? " --losses" : "")
               + (onlyPayments ? " --payments" : "")
+              + (onlyRestarts ? " --restarts" : "")
               + (onlyMistakes ? " --mistakes" : "");
       failed.put(seed, new Failure(seed, checker, detail + "\n  features: " + features, repeat));
     }

@@ -83,6 +83,8 @@ enum Feature {
   NARROW_DECLARATIONS(0),
   /** Whole services are away for seconds, in a loosely knit application. See {@link Outages}. */
   LONG_OUTAGES(0),
+  /** Those services only restart, but one always does. See {@link Restarts}. */
+  RESTARTS(0),
   /** Agents change between labels, which are revoked too. One order lets several names back in. */
   LABELS(0),
   /** Repairs are slow for a few seconds, and further orders keep coming, so that some overtake. */
@@ -153,6 +155,17 @@ enum Feature {
       more.remove(RECEIPTS);
     }
     return more;
+  }
+
+  /** The features of one more run, amid steady restarts, and perhaps overtaking or losses. */
+  static Set<Feature> withRestarts(Set<Feature> drawn, Dice dice) {
+    Set<Feature> more = withLongOutages(drawn, dice);
+    more.add(RESTARTS);
+    return switch (dice.below(6)) {
+      case 0 -> withOvertaking(more, dice);
+      case 1 -> withLosses(more, dice);
+      default -> more;
+    };
   }
 
   /** The features of one more run, in which repairs overtake, perhaps amid outages or losses. */

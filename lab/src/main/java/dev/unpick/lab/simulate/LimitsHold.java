@@ -1,11 +1,11 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.model.history.Ruling;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.EffectViews;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Batch;
 import dev.unpick.testkit.Group;

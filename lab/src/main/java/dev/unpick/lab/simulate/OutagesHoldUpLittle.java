@@ -1,8 +1,5 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.model.history.Write;
-import dev.unpick.model.history.Revised;
-import java.util.HashSet;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
@@ -10,11 +7,14 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

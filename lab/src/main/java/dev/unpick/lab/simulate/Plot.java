@@ -21,6 +21,7 @@ record Plot(
     Rollout rollout,
     Setbacks setbacks,
     Outages outages,
+    Restarts restarts,
     Clients clients,
     Operator operator,
     Repairs repairs,
@@ -38,6 +39,7 @@ record Plot(
   private static final Duration A_WHILE = Duration.ofSeconds(3);
 
   private static final int OVERTAKING_MICROS = 2_000_000;
+  private static final int MOST_RESTARTS = 8;
 
   /** Afterwards the groups that went back are about to return. */
   void goBackAmidAStorm(long micros) {
@@ -68,6 +70,35 @@ record Plot(
       }
     }
     outages.end();
+  }
+
+  /** Afterwards the last restarts are under way. A loss comes while repairs are held up by them. */
+  void liveThroughRestarts(long micros, boolean deploys, boolean goesBack) {
+    work(micros);
+    restarts.startWithin(micros);
+    rage(micros);
+    for (int turns = dice.between(0, 5); turns > 0; turns--) {
+      letOnlyRestartsGoOn(1);
+    }
+    repairs.publishing().forEach(operator::perhapsStop);
+    if (deploys) {
+      rollout.start(micros);
+    }
+    if (goesBack) {
+      goBackAmidAStorm(micros);
+    } else if (deploys || dice.percent(40)) {
+      rage(micros);
+    }
+    letOnlyRestartsGoOn(MOST_RESTARTS);
+    restarts.stop();
+  }
+
+  /** Until no repair is open, or so many more services have gone down. */
+  private void letOnlyRestartsGoOn(int most) {
+    weather.heal();
+    clients.slowDown();
+    int last = restarts.ofServices() + most;
+    await(() -> !repairs.anyOpen() || restarts.ofServices() >= last);
   }
 
   private void letOnlyTheOutageLast() {
@@ -205,6 +236,7 @@ record Plot(
             clients.waiting() + operator.waiting() == 0
                 && faults.areMended()
                 && setbacks.areOver()
+                && restarts.areOver()
                 && !rollout.isUnderway()
                 && !repairs.anyOpen();
     long deadline = cluster.timeline().now() + TimeUnit.MICROSECONDS.convert(PATIENCE);

@@ -44,6 +44,9 @@ public final class SimulateCommand extends TerminalCommand {
   @Option(names = "--mistakes", description = "Play only runs that take orders back at once.")
   private boolean mistakes;
 
+  @Option(names = "--restarts", description = "Play only runs in which a service always restarts.")
+  private boolean restarts;
+
   @Option(names = "--trace", description = "Tell what happens in the runs of one seed.")
   private boolean trace;
 
@@ -55,6 +58,8 @@ public final class SimulateCommand extends TerminalCommand {
       return all.onlyOvertaking();
     } else if (losses) {
       return all.onlyLosses();
+    } else if (restarts) {
+      return all.onlyRestarts();
     } else if (payments) {
       return all.onlyPayments();
     }

@@ -70,6 +70,7 @@ final class Simulation {
   private final Losses losses;
   private final Setbacks setbacks;
   private final Outages outages;
+  private final Restarts restarts;
   private final boolean exports;
   private final Set<String> everNamed = new HashSet<>();
   private final List<Checker> afterLoss;
@@ -103,6 +104,7 @@ final class Simulation {
     setbacks = new Setbacks(new Dice(seed, "setbacks"), features, cluster, this::wentBack);
     exports = new Dice(seed, "exports").percent(70);
     outages = new Outages(new Dice(seed, "outages"), cluster);
+    restarts = new Restarts(new Dice(seed, "restarts"), cluster);
     var promptness = new OutagesHoldUpLittle(application, features, replicas, repairs);
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
     orders = new OrdersAreAsGiven(inspector, replicas, repairs);
@@ -177,6 +179,7 @@ final class Simulation {
             rollout,
             setbacks,
             outages,
+            restarts,
             clients,
             operator,
             repairs,
@@ -347,14 +350,17 @@ final class Simulation {
       plot.storm(stormMicros / 2);
       plot.letWeeksPass();
     }
-    if (features.contains(Feature.RESUMES) || features.contains(Feature.RESTORES)) {
+    boolean goesBack = features.contains(Feature.RESUMES) || features.contains(Feature.RESTORES);
+    if (features.contains(Feature.RESTARTS)) {
+      plot.liveThroughRestarts(stormMicros, deploysInOutage, goesBack);
+    } else if (goesBack) {
       plot.goBackAmidAStorm(stormMicros);
     }
     if (features.contains(Feature.MISTAKES)) {
       plot.raiseAFalseAlarm(stormMicros);
       plot.stopAPatchUnheard();
     }
-    if (features.contains(Feature.LONG_OUTAGES)) {
+    if (features.contains(Feature.LONG_OUTAGES) && !features.contains(Feature.RESTARTS)) {
       plot.liveThroughOutages(stormMicros, deploysInOutage);
     }
     plot.storm(stormMicros);
@@ -403,7 +409,7 @@ final class Simulation {
         report.changedActions(),
         report.decisions(),
         repairs.all().size(),
-        faults.count() + setbacks.count() + outages.count(),
+        faults.count() + setbacks.count() + outages.count() + restarts.count(),
         publishedInOutages,
         repairs.views().stream()
             .filter(RepairView::overtakes)

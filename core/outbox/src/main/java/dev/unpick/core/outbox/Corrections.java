@@ -12,7 +12,8 @@ record Corrections(OutboxStore book, Reconciler reconciler, Family family) {
     String message = reconciler.heldKey(entry);
     Run.Effect held = Objects.requireNonNull(entry.held);
     if (WriteOffs.mayHaveComeLast(entry)) {
-      // Should this one fail, the recipient may believe the late step, whatever was confirmed since.
+      // Should this one fail, the recipient may believe the late step, whatever was confirmed
+      // since.
       var late = new ConfirmedCorrection(message, entry.id.name(), held, held, false);
       origin.told = Entry.plus(origin.told, late);
     }

@@ -1,6 +1,5 @@
 package dev.unpick.core.repair;
 
-import dev.unpick.model.history.Origin;
 import dev.unpick.core.control.Outage;
 import dev.unpick.core.flow.Fields;
 import dev.unpick.core.flow.Flow;
@@ -15,6 +14,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
