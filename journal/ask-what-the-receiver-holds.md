@@ -42,7 +42,7 @@ A redo used to put effects in doubt in partitions that had lost nothing. They kn
 
 The outbox has grown by about 500 lines, although the four mechanisms went: statements and their input are new. An untrue `send` now doubles a step even where the receiver deduplicates.
 A posting of an earlier action counts as a possible repeat until that action expires, so what its handler sends outside is asked about, if its partition has lost history too.
-By reading, a plan that was drafted before a statement is not counted again, since the statement touches no settled effect. Its limits still hold as its effects leave.
+A statement touches no settled effect, so a plan that was drafted before it kept its sums. Each open draft now goes through its forecasts again, a page in each batch.
 A live effect's first send is still repeated unasked where its receiver deduplicates. If a lost repair had replaced it, both stand until that order is given again, and `holds` then takes both.
 
 ## A service that is deployed after a restore

@@ -3,11 +3,14 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Holdings;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Sum;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.RepairCost;
 import dev.unpick.sdk.Money;
 import java.math.BigDecimal;
@@ -15,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -178,6 +182,26 @@ final class MoneyTest {
     assertThat(unpick.show(plan).total().outside()).isEqualTo(known + 1);
     assertThat(unpick.finish(applyExactly(unpick.show(plan))).settled()).isTrue();
     assertThat(shop.payments("ann")).last().isEqualTo(500L);
+  }
+
+  /** More effects than one batch counts again. */
+  @Test
+  void aPlanFollowsAStatementOfWhatAReceiverHolds() {
+    IntStream.range(0, 600).forEach(number -> overpayByCredit("ann" + number));
+    for (Group partition : unpick.cluster().partitions()) {
+      partition.resumeFrom(partition.point());
+      partition.start();
+    }
+    unpick.advance(Duration.ofSeconds(5));
+    RepairView plan = unpick.plan("bot");
+    assertShows(plan, "-54000.00", "54000.00");
+
+    shop.operator.decide(
+        DecisionOrder.ofGroup("holds", "Their export", "maybe-sent:payments:refund")
+            .withInput(Json.MAPPER.valueToTree(new Holdings(List.of(), Holdings.Others.EMPTY))));
+    unpick.advance(Duration.ofSeconds(3));
+
+    assertShows(plan, "3000.00", "3000.00");
   }
 
   private void answerSlowly(Outcome outcome) {

@@ -353,6 +353,11 @@ public final class Outbox {
     return actions;
   }
 
+  /** It rises with each statement about a whole kind, which may change any forecast. */
+  public long statementsMade() {
+    return statements.made();
+  }
+
   /** Where a change to an effect would start from. Changes nothing. */
   public Run.@Nullable Effect heldNext(
       Position action, String name, Run.@Nullable Effect recorded, Run.@Nullable Effect after) {

@@ -43,6 +43,7 @@ final class Statements {
   private final Staging staging;
   private final OutboxStore book;
   private final Register<State> state;
+  private final Register<Long> made;
 
   /** By addressee. By token, the same again for each key that is an effect's of this partition. */
   private final StateTable<Name, Listed> lists;
@@ -56,11 +57,14 @@ final class Statements {
             Tables.OutboxQueues.STATEMENTS,
             Codec.json(State.class),
             new State(-1, 0, Map.of()));
+    made =
+        staging.register(OutboxStore.QUEUES, Tables.OutboxQueues.STATEMENTS_MADE, Codec.NUMBER, 0L);
     lists = staging.table(OutboxStore.STATED, Name::toBytes, Codec.json(Listed.class));
   }
 
   /** Each list takes the place of an earlier one for its addressee. */
   void add(String kind, Word word, Map<String, List<Holding>> byAddressee) {
+    made.set(made.get() + 1);
     State before = state.get();
     var byKind = new TreeMap<>(isInForce() ? before.byKind : Map.<String, Word>of());
     long clock = isInForce() ? before.clock : Math.max(word.clock, before.clock + 1);
@@ -79,6 +83,10 @@ final class Statements {
             }
           }
         });
+  }
+
+  long made() {
+    return made.get();
   }
 
   private static List<Holding> orNone(@Nullable Listed listed) {

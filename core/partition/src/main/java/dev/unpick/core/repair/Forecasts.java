@@ -5,6 +5,7 @@ import dev.unpick.core.history.Holdings;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.replay.Differences;
 import dev.unpick.core.replay.Finding;
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Position;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class Forecasts {
   static final Codec<List<Forecast>> CODEC = new Codec<>(Forecasts::write, Forecasts::read);
 
+  private static final int PAGE = 256;
+
   private final StateTable<Position, List<Forecast>> stored;
   private final StateTable<Position, Map<String, Sum>> money;
   private final StateTable<Position, Holdings> holdings;
@@ -37,6 +40,13 @@ final class Forecasts {
   private final Rulings rulings;
   private final Tallies tallies;
   private final TwinForecasts twins;
+
+  /** How many of the outbox's statements all forecasts have taken in. */
+  private final Register<Long> statementsCounted;
+
+  // A pass over all forecasts: the statements that it is for, and where it goes on.
+  private long statementsCounting;
+  private byte @Nullable [] nextKey;
 
   /** What will become of one changed outside effect. */
   record Forecast(String kind, Tally.Outside fate) {}
@@ -50,6 +60,29 @@ final class Forecasts {
     this.outbox = outbox;
     this.tallies = tallies;
     twins = new TwinForecasts(staging, space, tallies);
+    statementsCounted = staging.register(space, Tables.Epoch.FORECAST_STATEMENTS, Codec.NUMBER, 0L);
+  }
+
+  /** The next actions whose forecasts a statement about a whole kind may have outdated. */
+  List<Position> takeRestated() {
+    long made = outbox.statementsMade();
+    if (made == statementsCounted.get()) {
+      return List.of();
+    }
+    byte tag = (byte) Tables.Epoch.FORECASTS;
+    byte[] from = nextKey == null || made != statementsCounting ? new byte[] {tag} : nextKey;
+    statementsCounting = made;
+    var page = new ArrayList<Position>();
+    nextKey =
+        stored.visitPage(
+            from,
+            new byte[] {(byte) (tag + 1)},
+            PAGE,
+            it -> page.add(Keys.position(Staging.untagged(it.key()))));
+    if (nextKey == null) {
+      statementsCounted.set(made);
+    }
+    return page;
   }
 
   boolean has(Position position) {

@@ -207,7 +207,9 @@ public final class RepairAttempt {
   }
 
   void forecastAgain(List<Position> actions, long now) {
-    actions.forEach(action -> news |= forecasts.again(action, drafts, now));
+    for (List<Position> some : List.of(actions, forecasts.takeRestated())) {
+      some.forEach(action -> news |= forecasts.again(action, drafts, now));
+    }
   }
 
   public Drafts drafts() {
