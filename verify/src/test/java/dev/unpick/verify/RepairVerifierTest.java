@@ -33,6 +33,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.oracle.Forgery;
 import dev.unpick.oracle.GivenOrder;
@@ -316,6 +317,25 @@ final class RepairVerifierTest {
     coordinator.start();
     unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
 
+    assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
+  }
+
+  /** The coordinator cannot tell whether the plan was applied or discarded, and calls it done. */
+  @Test
+  void norIsOneThatLostThePlansDiscarding() {
+    repair();
+    ActionId salt = shop.ann.set(shop.price, "salt", 6L).action();
+    var order = new AmendmentOrder(List.of(Amendment.undo(salt)), "A slip", null, null);
+    RepairView plan =
+        unpick.cluster().inspector(Viewer.operator("operator")).amend(unpick.author(), order);
+    loseOrders(
+        () -> {
+          unpick.discard(plan);
+          unpick.revoke("idle");
+        });
+
+    assertThat(unpick.show(plan).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(unpick.get(shop.price, "salt")).isEqualTo(6);
     assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
   }
 

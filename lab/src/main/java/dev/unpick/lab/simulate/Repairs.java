@@ -51,8 +51,13 @@ final class Repairs {
     }
   }
 
+  /** A repair as it was when it ended, at a true time. */
+  record End(RepairView view, long at) {}
+
   private final MemoryCluster cluster;
   private final TreeMap<Long, Life> lives = new TreeMap<>();
+
+  private final List<End> ends = new ArrayList<>();
 
   private boolean hasGoneBack;
   private Consumer<RepairView> publishes = _ -> {};
@@ -71,6 +76,11 @@ final class Repairs {
 
   List<Life> all() {
     return List.copyOf(lives.values());
+  }
+
+  /** In every history, also those that the coordinator has lost. */
+  List<End> ends() {
+    return ends;
   }
 
   static boolean isAutomatic(RepairView repair) {
@@ -223,7 +233,10 @@ final class Repairs {
     if (completed || (isNews && view.order() > 0 && view.doneMicros() == 0)) {
       publishes.accept(view);
     }
-    life.doneAt = completed ? now : life.doneAt;
+    if (completed) {
+      life.doneAt = now;
+      ends.add(new End(view, now));
+    }
     return completed;
   }
 }

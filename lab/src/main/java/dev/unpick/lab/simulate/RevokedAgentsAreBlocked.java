@@ -186,20 +186,16 @@ final class RevokedAgentsAreBlocked implements Checker {
     return lifted.values().stream().filter(each -> each.principal.equals(principal));
   }
 
+  /** An unblocking that had ended stands, even if the coordinator has lost its end. */
   private boolean isBlocked(String principal) {
+    long letInAt =
+        repairs.ends().stream()
+            .filter(end -> end.view().rulings().stream().anyMatch(it -> unblocks(it, principal)))
+            .mapToLong(Repairs.End::at)
+            .reduce(0, Math::max);
     return repairs.all().stream()
-        .filter(repair -> repair.blockedAt != Repairs.NEVER)
-        .filter(repair -> names(repair.view, Caller.of(principal)))
-        .anyMatch(
-            revocation ->
-                repairs.all().stream()
-                    .filter(
-                        other ->
-                            other.view.rulings().stream()
-                                .anyMatch(ruling -> unblocks(ruling, principal)))
-                    .noneMatch(
-                        other ->
-                            other.doneAt != Repairs.NEVER && other.doneAt >= revocation.createdAt));
+        .filter(repair -> repair.blockedAt != Repairs.NEVER && repair.createdAt > letInAt)
+        .anyMatch(repair -> names(repair.view, Caller.of(principal)));
   }
 
   private static boolean unblocks(Ruling ruling, String principal) {
