@@ -43,6 +43,7 @@ public final class Group {
   private long lineage;
   private long skewMicros;
   private long storeReads;
+  private long jobsStoreReads;
   private @Nullable Long knownDeployment;
   private boolean rebooted;
   private boolean electionsHeld;
@@ -66,6 +67,17 @@ public final class Group {
   /** How many calls its leaders have made to the store, plus the entries that those returned. */
   public long storeReads() {
     return storeReads;
+  }
+
+  /** The part of {@link #storeReads} that repairs' jobs have made, which a node runs on workers. */
+  public long jobsStoreReads() {
+    return jobsStoreReads;
+  }
+
+  void runJob(Runnable job) {
+    long before = storeReads;
+    job.run();
+    jobsStoreReads += storeReads - before;
   }
 
   public boolean isUp() {

@@ -110,7 +110,7 @@ final class Leader {
       later(
           backlogMicros + cluster.conditions().jobDelay(group.number()),
           () -> {
-            job.run();
+            group.runJob(job);
             turnLater();
           });
     }

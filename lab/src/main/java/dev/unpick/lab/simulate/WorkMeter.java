@@ -25,9 +25,11 @@ public final class WorkMeter {
    * What one repair cost all groups together.
    *
    * @param operations calls to the stores, entries that they returned, and entries into handlers
+   * @param threadReads the calls and entries of those that were not in jobs
    * @param largestStep the most operations that one machine made without returning to its host
    */
-  public record Work(long operations, long logBytes, long largestStep, long largestBatchBytes) {}
+  public record Work(
+      long operations, long threadReads, long logBytes, long largestStep, long largestBatchBytes) {}
 
   private final TestCluster unpick;
   private final MemoryCluster cluster;
@@ -68,6 +70,7 @@ public final class WorkMeter {
     cluster.groups().forEach(Group::restart);
     cluster.settle();
     long before = operations();
+    long readsBefore = threadReads();
     counted = before;
     logBytes = 0;
     largestStep = 0;
@@ -79,7 +82,12 @@ public final class WorkMeter {
     if (!cluster.timeline().runUntil(this::countStepAndSeeIfDone, PATIENCE)) {
       throw new Violation(EverythingEnds.class, "The repair never ended: " + repair);
     }
-    return new Work(operations() - before, logBytes, largestStep, largestBatchBytes);
+    return new Work(
+        operations() - before,
+        threadReads() - readsBefore,
+        logBytes,
+        largestStep,
+        largestBatchBytes);
   }
 
   /** The last one that it ran. */
@@ -112,6 +120,10 @@ public final class WorkMeter {
     int bytes = BatchCodec.BATCH.encode(batch).length;
     logBytes += bytes;
     largestBatchBytes = Math.max(largestBatchBytes, bytes);
+  }
+
+  private long threadReads() {
+    return cluster.groups().stream().mapToLong(it -> it.storeReads() - it.jobsStoreReads()).sum();
   }
 
   private long operations() {

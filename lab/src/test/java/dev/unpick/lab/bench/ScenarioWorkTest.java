@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -65,14 +66,7 @@ final class ScenarioWorkTest {
       double operations,
       double logBytes,
       double rounds) {
-    options.scale = scale;
-    options.seed = 1;
-    options.history = 0L;
-    options.partitions = 2;
-    options.endMicros = Timeline.START_MICROS + TimeUnit.DAYS.toMicros(1);
-
-    Cost cost = repair(scenario);
-    System.out.println(scenario + ": " + cost);
+    Cost cost = repair(scenario, scale);
 
     assertThat(cost)
         .satisfies(
@@ -84,13 +78,38 @@ final class ScenarioWorkTest {
             it -> assertThat(it.rounds).isPositive().isLessThanOrEqualTo(rounds));
   }
 
+  /** A partition has one thread, so what that does for each action bounds a large repair. */
+  @Test
+  void aPartitionsThreadDoesAsLittleForEachActionOfARepairEightTimesAsLarge() {
+    Cost small = repair("night", 0.01);
+    Cost large = repair("night", 0.08);
+
+    assertThat(large.actions).isGreaterThan(7 * small.actions);
+    assertThat(large.threadReads).isLessThanOrEqualTo(1.1 * small.threadReads);
+    assertThat(large.logBytes).isLessThanOrEqualTo(1.1 * small.logBytes);
+  }
+
   private record Cost(
       double actions,
       double visits,
       double executions,
       double operations,
+      double threadReads,
       double logBytes,
       double rounds) {}
+
+  private Cost repair(String scenario, double scale) {
+    options.scale = scale;
+    options.seed = 1;
+    options.history = 0L;
+    options.partitions = 2;
+    options.endMicros = Timeline.START_MICROS + TimeUnit.DAYS.toMicros(1);
+    frontiers.clear();
+    visited = 0;
+    Cost cost = repair(scenario);
+    System.out.println(scenario + ": " + cost);
+    return cost;
+  }
 
   private Cost repair(String scenario) {
     return switch (scenario) {
@@ -139,6 +158,7 @@ final class ScenarioWorkTest {
         visited / actions,
         tallies.stream().mapToLong(Tally::executions).sum() / actions,
         work.operations() / actions,
+        work.threadReads() / actions,
         work.logBytes() / actions,
         frontiers.size() / actions);
   }
