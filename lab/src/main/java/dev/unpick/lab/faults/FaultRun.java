@@ -40,6 +40,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToLongFunction;
@@ -223,7 +224,7 @@ final class FaultRun implements AutoCloseable {
     commander.audit(repairs);
     reportRepairs(repairs);
     figures.put("drained_s", board.longestSeconds());
-    OutsideDecisions.judge(bed.inspector(), machines != null && machines.hadBlackout(), logbook);
+    OutsideDecisions.judge(bed.inspector(), machines == null ? Set.of() : machines.blackedOut(), logbook);
     Costs.judge(bed.inspector(), repairs, logbook);
     WaitingEffects.of(bed.inspector(), repairs)
         .needless()

@@ -30,7 +30,7 @@ final class Machines implements AutoCloseable {
   private final Thread onExit = new Thread(() -> spares.values().forEach(LocalNode::kill));
   private final @Nullable Shim shim;
   private final Set<NodeSpec> running = ConcurrentHashMap.newKeySet();
-  private volatile boolean hadBlackout;
+  private final Set<Integer> blackedOut = ConcurrentHashMap.newKeySet();
 
   Machines(Testbed bed, Logbook logbook) throws IOException, InterruptedException {
     this.nodes = bed.nodes();
@@ -81,7 +81,9 @@ final class Machines implements AutoCloseable {
 
   /** Kills nodes at one instant, and loses what they had in memory or had not synced. */
   void cutPower(List<NodeSpec> victims, RandomGenerator random) throws IOException {
-    hadBlackout |= topology().groups().stream().anyMatch(it -> victims.containsAll(it.replicas()));
+    topology().groups().stream()
+        .filter(it -> victims.containsAll(it.replicas()))
+        .forEach(it -> blackedOut.add(it.number()));
     victims.stream()
         .flatMap(node -> release(node).process().stream())
         .toList()
@@ -94,9 +96,9 @@ final class Machines implements AutoCloseable {
     }
   }
 
-  /** Whether all replicas of some group have ever lost power at once. */
-  boolean hadBlackout() {
-    return hadBlackout;
+  /** The groups whose replicas have ever all lost power at once. */
+  Set<Integer> blackedOut() {
+    return Set.copyOf(blackedOut);
   }
 
   /** Kills a node, and deletes its memory-backed files. */

@@ -7,20 +7,21 @@ import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Page;
 import java.util.Objects;
+import java.util.Set;
 
 /** Judges the outside effects that a fault run has left for a person. */
 final class OutsideDecisions {
   private OutsideDecisions() {}
 
   /** Reports each outside effect that waits for a person without a reason that the run gave it. */
-  static void judge(Inspector inspector, boolean hadBlackout, Logbook logbook) {
+  static void judge(Inspector inspector, Set<Integer> blackedOut, Logbook logbook) {
     for (DecisionGroup group : inspector.decisionGroups(DecisionFilter.OPEN)) {
       if (group.outside()) {
         Page.forEach(
             paging -> inspector.decisions(new DecisionFilter(null, group.id(), null), paging),
             decision -> {
               if (!isRightful(
-                  group.cause(), Objects.requireNonNull(decision.effect()), hadBlackout)) {
+                  group.cause(), Objects.requireNonNull(decision.effect()), blackedOut)) {
                 logbook.violation(
                     Violation.NEEDLESS_DECISIONS, group.id() + ": " + decision.effect());
               }
@@ -31,16 +32,16 @@ final class OutsideDecisions {
 
   /**
    * The carrier deduplicates and can be asked, so its outcome stays unknown only if it refuses the
-   * repeat of a request whose answer was lost, or if no clock ran meanwhile.
+   * repeat of a request whose answer was lost, or if none of its partition's clocks ran.
    */
-  private static boolean isRightful(String cause, OutsideEffect effect, boolean hadBlackout) {
+  private static boolean isRightful(String cause, OutsideEffect effect, Set<Integer> blackedOut) {
     boolean booking = effect.kind().equals("booking");
     boolean collected = booking && Testbed.QUIRKS.isCollected(effect.reference());
     return switch (cause) {
       case "outcome-unknown" ->
           effect.kind().equals("mail")
               || collected
-              || (hadBlackout && effect.note().contains("have rebooted"));
+              || (blackedOut.contains(effect.action().partition()) && effect.note().contains("have rebooted"));
       case "late" -> booking;
       case "refused" -> collected;
       default -> false;

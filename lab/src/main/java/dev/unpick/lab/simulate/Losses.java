@@ -149,6 +149,10 @@ final class Losses implements Checker, LostHistory {
     return !lost.isEmpty();
   }
 
+  boolean hasActionsOf(int partition) {
+    return lost.stream().anyMatch(it -> it.partition() == partition);
+  }
+
   /** Those of a read's cells that the actions of its source's last loss had written by then. */
   long cellsBehind(Reads.Remote read) {
     long cells = 0;

@@ -99,17 +99,17 @@ final class ReportsAreExact implements Checker {
             || repair.rulings().stream().anyMatch(ruling -> names(ruling, last)));
   }
 
-  /** Whether the path says so, and its last action rests on a partition that has gone back. */
+  /** Whether the path says so, and its last action rests on a partition that has lost actions. */
   private boolean endsAtALoss(Why why) {
     ActionId last = why.steps().getLast().affected().action().id();
     Revised action = revised(last);
     return action != null
         && why.ruling().equals("The earlier steps were lost in a resume or a restore.")
-        && (losses.include(last.partition())
+        && (losses.hasActionsOf(last.partition())
             || (action.action().origin() instanceof Origin.Called call
-                && losses.include(call.source()))
+                && losses.hasActionsOf(call.source()))
             || action.action().run().reads().remotes().stream()
-                .anyMatch(it -> losses.include(it.partition())));
+                .anyMatch(it -> losses.hasActionsOf(it.partition())));
   }
 
   private boolean names(Ruling ruling, ActionLabel action) {

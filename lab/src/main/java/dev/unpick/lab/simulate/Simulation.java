@@ -148,6 +148,7 @@ final class Simulation {
                 new OnlyPublishedPatchesHold(replicas, repairs),
                 new RelapsesAreCounted(replicas, repairs),
                 new SumsAreExact(application, replicas),
+                new MoneyStartsFromTheLedger(application, replicas, repairs, losses),
                 rollout,
                 replay,
                 effects,

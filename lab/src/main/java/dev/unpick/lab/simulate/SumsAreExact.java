@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * A repair's sums of money and of counters are those of its revisions, and keep to its limit.
- * {@link StepsAreAsShown} checks that its money starts from what a receiver really holds.
+ * {@link MoneyStartsFromTheLedger} checks the stored amounts from which its money starts.
  */
 record SumsAreExact(Application application, Replicas replicas) implements Checker {
   /** It has no minor unit. */
