@@ -4,8 +4,6 @@ import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Question;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -26,9 +24,8 @@ record LossQuestions(RepairStore repairStore, Catalog catalog) {
                 .add(of(redo.id), null, catalog.groupName(partition) + note, now);
     list.accept(
         lost.startedEmpty()
-            ? " has lost all that it did before " + time(lost.untilClock())
-            : " may have lost what it did from %s to %s"
-                .formatted(time(lost.afterClock()), time(lost.untilClock())));
+            ? " has lost all that it did before " + HistoryLost.time(lost.untilClock())
+            : " may have lost what it did " + lost.describe());
     if (lost.predatesCopies()) {
       list.accept(" went back to before release 0.4.0, whose postings are not sent to it again");
     }
@@ -43,7 +40,7 @@ record LossQuestions(RepairStore repairStore, Catalog catalog) {
       if (horizon > left.horizon()) {
         list.accept(
             " has lost repair %d. It is not done again before %s, since that history has expired"
-                .formatted(id, time(horizon)));
+                .formatted(id, HistoryLost.time(horizon)));
       }
       long effects =
           repair.shares.stream()
@@ -56,9 +53,5 @@ record LossQuestions(RepairStore repairStore, Catalog catalog) {
                 .formatted(id, effects));
       }
     }
-  }
-
-  private static Instant time(long clock) {
-    return Instant.EPOCH.plus(clock, ChronoUnit.MICROS).truncatedTo(ChronoUnit.MILLIS);
   }
 }

@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.HistoryLost;
+import dev.unpick.core.control.Losses;
 import dev.unpick.core.link.Posting;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.SentPostings;
@@ -74,6 +75,7 @@ final class LossScan {
   void begin(long horizon) {
     if (!rulings.losses().isEmpty()) {
       parts.loss().redoing(rulings.repair(), rulings.losses(), horizon);
+      listEarlierLosses();
       HistoryLost all = rulings.losses().values().stream().reduce(HistoryLost::plus).orElseThrow();
       actions.set(Position.before(Math.max(horizon, all.afterClock())));
       postings.set(actions.get());
@@ -81,6 +83,23 @@ final class LossScan {
       rulings.losses().keySet().forEach(parts.coverage()::forget);
       lastClock.set(parts.clock().read());
       notBefore = parts.staging().openBatch();
+    }
+  }
+
+  /** What a person says of a kind counts in every partition, and for each of its losses. */
+  private void listEarlierLosses() {
+    HistoryLost latest = rulings.losses().get(parts.id());
+    for (Losses redone : parts.loss().redone().byRepair().values()) {
+      HistoryLost earlier = redone.byPartition().get(parts.id());
+      if (earlier != null && (latest == null || !latest.covers(earlier))) {
+        parts
+            .questions()
+            .add(
+                new Question.Key(rulings.repair(), Question.Kind.HISTORY_LOST, ""),
+                null,
+                "%s had an earlier loss, %s. What you say that receivers hold must cover that too"
+                    .formatted(parts.catalog().groupName(parts.id()), earlier.describe()));
+      }
     }
   }
 

@@ -3,6 +3,8 @@ package dev.unpick.core.control;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 
 /**
  * A partition may have lost what it did between two values of its clock.
@@ -40,6 +42,16 @@ public record HistoryLost(
 
   public HistoryLost until(long clock) {
     return new HistoryLost(afterClock, clock, startedEmpty, predatesCopies);
+  }
+
+  /** As "from TIME to TIME". */
+  public String describe() {
+    return "from %s to %s".formatted(time(afterClock), time(untilClock));
+  }
+
+  /** A clock value as people are shown it. */
+  public static Instant time(long clock) {
+    return Instant.EPOCH.plus(clock, ChronoUnit.MICROS).truncatedTo(ChronoUnit.MILLIS);
   }
 
   public boolean hasEnd() {
