@@ -99,3 +99,20 @@ No seed was run twice. All four failures were the checker's, and each of those r
 No run had a call that was kept while held at another input, so that rule has not been exercised.
 
 **Read, and tried on the test kit.** A plan's forecast [went stale](one-source-for-figures.md#a-forecast-follows-the-outbox) in three more ways than the known one. Of seven sequences of outages and plans, [one passed the gate](effect-gate.md#what-stays).
+
+## A second reading, and fresh seeds
+
+A model that wrote neither the engine nor the patch read each changed rule against the manual, and planted all 41 edits and three of its own in a fresh record.
+One of its own passed: a repair that goes back from `done` by showing a limit that nobody gave. The rule took the limit from the engine. Now a limit below the least default must come from an order, or be a take-back's.
+The first form of that rule lacked the take-back, and failed the right record of seed 257912.
+
+Still lenient: a payment that either of two waiting repairs could have made is held to neither's limit, and nothing demands that `repair.done` is told again.
+
+| Commit | Seed | Settings | Writes | Repairs | Faults | Verdict |
+|---|---|---|---|---|---|---|
+| `c9a8163f3` | 526274 | The defaults | 13,183 | 224 | 19 | Right |
+| `c9a8163f3` | 310685 | `SHAPE=split ISLAND=ord PHASES=2 SLOW=resume` | 7,907 | 131 | 8, with three resumes | **Wrong, and the product's:** two bills stood whose orders were lost |
+| `c9a8163f3` | 257912 | `SHAPE=free` | 12,195 | 180 | 18 | Right |
+
+In the second, the survivor had been the leader when it was cut off, and went on appending for 0.7 s while the others elected one. The resume dated the loss from the end of that tail, so nothing looked for the calls of the first 0.4 s.
+The simulator had resumed only from prefixes of a log, and so could not meet this.

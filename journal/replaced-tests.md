@@ -281,62 +281,43 @@ It ran nothing. Cases that were only added, and helpers that only moved, are lef
 | Planted `overtaker-passes-new-call` | It removes two guards, where it removed one | A coarser fault, which its author saw caught. **No test needs either guard alone** (N2520) |
 | Planted `claims-pass-limits` | Fitted to a changed line | The same fault by reading. **No run against the looser `MovesArePermitted` is on record** |
 
-## Since 0.6.0: not yet read by anybody but their authors
+## Since 0.6.0
 
-- `SelectiveRevocationTest.theMailOfASlipIsCorrectedOnce` waits for the gate after its clock's jump, and a new leader's mail must wait for the coordinator. The last assertions are unchanged.
-- The outside script of K7: see its file.
+A model that wrote none of them read the changes from 44460707 to c9a8163f3 against the manual, and ran what it changed. Verdicts in bold are open.
 
-- `UntrustedPlaceTest.noTwoWinAClaim_thoughTheStoreHasNoConditionalPut` is now `oneOfTwoWinsAClaim`: exactly one winner (was at most one), over 4 steps (was 6; a claim has one put fewer). `ObjectStoreTest` lost its putIfAbsent lines with that method. Commit "Let no late upload or damaged object hide or end the backup".
-- `RestoreTest.alsoInABackupOfRelease5` unwrapped, and takes the way forward.
+| Test | What changed | Verdict |
+|---|---|---|
+| `OutsideDecisions` | A deduplicating receiver may be `outcome-unknown` after a blackout | The promise changed (K127), but any group's blackout excused it. Now only the effect's own partition's does. `EffectGateTest` demands the look-up first |
+| `ReportsAreExact` | A path may end with "lost" | Any partition that had gone back excused it, so after a restore all did. It must now have lost actions. No seed of 350 needed more |
+| `SumsAreExact` | Money starts from the repair's stored `Holdings` | Was weaker: for postings nothing checked that start, and a repair that counted from nothing passed. `MoneyStartsFromTheLedger` now catches the planted `money-starts-from-nothing` at seed 7. Its first form failed 2 of 120 seeds, where a repair had changed another action's posting under the same reference. It allows for such moves now |
+| `StepsAreAsShown` | Sums are also checked for sales that are not right yet | Stricter. It leaves out only what is in doubt or with a person, as the manual does |
+| `OutagesHoldUpLittle` | A write may wait for an absent service | Wider than the manual in three ways: any field of the key, any value that the handler could read, and any call. The first two are mended. **A handler with any call is still excused** |
+| `SecondDatabaseTest` | With no key the bot only inserts. No refusal is allowed | Follows the weakened promise, and is stricter for keys. `CopiesTest` demands each refusal, and a way out |
+| `CopiesTest`, `TrapsTest`, `MigrationsTest`, `ParentsTest`, `OrderOfChangesTest` | Keyless updates are refused. A wider integer and a new column no longer refuse | Follow the manual. The rows are asserted exactly |
+| `NightTest.twoRevocations…` | It approves what asks | The final rows, invoices and charges are exact. It took any request for approval as rightful |
+| `NightTest.withEightCompetingWriters…` | An edit waits for its order to commit | Right: no serial judge fits that. But it missed absent rows, and never showed that its judge fitted before the revocation |
+| `SelectiveRevocationTest.theMailOfASlip…` | It waits for the gate | As strict. It demands that a new leader sends nothing, and the same two mails in the end |
+| `RepairQuestionTest.oneThatHoldsEffects…` | Its order names an action that history lacks | The same assertions. The old setup is refused now |
+| `CallOrderTest`, `SlowJobsTest`, `Commander`, two planted faults | Cases of orders about a plan's own calls are deleted | Right: the order is refused, and a test demands that |
+| Script K7 | It waits for a leader, and for service once the coordinator is back | As strict |
+| Script N1113 | It demands the refusal, and answers after the apply | Stricter at the end: a question no longer excuses a charge. Its control is now the same run |
+| Script N1406 | It waits for the undo, and not for `--settled` | As strict. It still reads the database before the failover |
+| `RandomLossesTest`, `ResumedOutboxTest`, the test kit's `RestoreTest` | Three expected failures pass, an exemption is gone, and more is asked | Stricter on what the provider holds. None had two losses, which [hid a double charge](bugs/second-loss-hides-the-first.md) |
+| `ProviderCheck`, `OpenQuestions` | `holding-unknown` counts as `maybe-sent` | Right: the manual gives it no sure form |
+| `RestoreRun` | Needless approvals and discarded repairs are errors | Stricter. That closes "nothing checks why it was discarded" |
+| `LimitsHold`, `FixesByHandAreListed`, `MovesArePermitted`, `CellsSwitchWhole` | Each excuse is narrowed | Stricter. They close three objections above |
+| `RelapsesAreCounted` | The oracle judges each hold. This checks the record of withheld repairs | Stricter. **`checkKept` passes over a revision that the engine marks `replacesWithheld`,** so there only the oracle judges |
+| `RelapseTest.norIfThatOtherRepairWasPlannedFirst` | It demands 999, where the expected failure demanded 300 | Right by the rule of released results, and checked on the card |
+| `UndoneRejectionTest` | An error for this release's records | Stricter |
+| `CallsInAnOutageTest.aFactBehindAWaitingCall…` | It demands the repaired value and `facts-recorded` | **A weaker promise:** that fact changes first, and is asked about afterwards |
+| `OutageSealTest` | It demands the refusal, and the retry | Stricter. An edit of the same row must go through |
+| `UntrustedPlaceTest.oneOfTwoWinsAClaim` | Exactly one winner | Stricter |
+| `RolloutTest`, `RestartPlannerTest` | Files that are replaced by hand no longer win | Follow the changed rule. An expected failure passes |
+| `UnseenRollbacksTest.aSideThatHasServed…` | It asserts that the fork is contested, not that nobody leads | As strict only with `LostCopiesTest`. The replaced script of [K4](bugs/K4-gone-node-returns.md) saw both sides stop on real nodes |
+| `PermitsTest`, `MoneyTest` | An apply past the limit is refused at once | As strict: a new case keeps the permit's check |
+| `RowFileTest`, `WhoIsWhoTest`, `BearerRuleTest`, `ForeignTablesTest` | More is refused | Stricter |
+| `StatusTest.soIsALostUndo…` | `steps-lost` for `failed-later` | Right: 0.5.0's undos have no place on record |
+| The record check | [Its rules follow the manual](record-check.md#a-second-reading-and-fresh-seeds) | One rule took the engine's word, and is mended |
 
-Commit "Hold an action only at released results...":
-- `RelapseTest.norIfThatOtherRepairWasPlannedFirst`: demands 999 (what an approved repair had charged, checked on the card) where the expected failure demanded 300.
-- `UndoneRejectionTest.whatAnEarlierRelease...`: stricter. An error for this release's records, unproven for earlier ones.
-- Oracle `Trial.held`, `KeptWrites.withAddsOf`: replaced by `Hold` and `Released`. Closes the objections "That it is held is the engine's word", "Any of those results passes", N2506, and `Player` (N2630).
-- `RelapsesAreCounted`: its "nothing had been put right" is now the oracle's exact rule. It checks the recorded lists, and `checkKept` also runs after a loss.
-Commit "Refuse an order about a call that only a plan makes":
-- Deleted, feature refused: `CallOrderTest.aRulingOnAPlanFollowsItsCall...`, `andItsNewCallWhen...`, `alsoIfTheOrderComesWhile...`, `anOrderOnAPlanFollowsANewCall...` (has a successor), `anOrderWhoseNewCallIsNoLongerMade...`, `SlowJobsTest.anOrderReachesANewCall...`; planted `new-call-has-no-aliases`, `order-misses-a-moving-call`. Planted `missed-order-unlisted` now names `OrdersAboutLostCallsTest`.
-- `lab faults`' `Commander` no longer answers such calls on a plan.
-- Script N1113 takes the refused step: journal/patches/n1113-script-answers-after-applying.patch.
-Commit "Make three of the simulator's checks strict again": `LimitsHold.owedAlready` (both listings settled in one commit), `FixesByHandAreListed.insertsAgain` (the counter's row, by a later repair), `MovesArePermitted` (the plan is checked for every possible payer).
-Commit "Refuse a write that could spoil...": `CellsSwitchWhole` stricter (no third value); `OutagesHoldUpLittle` **weaker**, as the fix needs: a lasting refusal is allowed for a handler that reads what the absent can change, on a switched key or with calls. `OutageSealTest`'s expected failure now demands the refusal and the retry.
-
-- `RandomLossesTest`: N2401/N2550 tests unwrapped and widened; exemption `movesAreLost` removed; `aChargeThatLost...IsRepeatedUnderNoNewKey` -> `...IsNotRepeated` (nothing may be sent); `eachLostStepIsShownAsItWas` -> `lostRepairsThatAreOrderedAgainSendNothing` (lost its check that each step is asked: detours are gone).
-- `ResumedOutboxTest`: one more question in three tests; `ifThatRepairWasLostToo...` merged into `aRepairDoesNotDropItAsUnsent`; `butNotIfTheVoidWasLost` -> `alsoIfTheVoidWasLost_...`.
-- testkit `RestoreTest.onceTheLossIsClosedAndItsKeysHaveExpiredNobodyIsAsked` -> `onceItsKeysHaveExpiredOnlyEarlierEffects...` (the promise changed); `LostRepairTest`, `RedoneOrdersTest`: cause is `holding-unknown`.
-- `ReportsAreExact` now accepts a path that says "lost" if its last action rests on a partition that went back (a new allowance). `ProviderCheck`/`OpenQuestions` treat `holding-unknown` as `maybe-sent`.
-- `RestoreRun`: new errors `needless_approvals`, `discarded_repairs`; waits until pending effects wait only for people. My first `discarded_repairs` wrongly counted a restore's own record of lost orders and failed a run; corrected.
-- Planted fault `moving-effect-outlives-a-loss`: rewritten; the run with `RestoreTest` said MISSED (it may have met my time limit). It now names `ResumedOutboxTest`, where I saw it caught by hand.
-
-- lab `OutsideDecisions` (4f7e7ebd): accepts `outcome-unknown` for a deduplicating receiver only if the run cut all of a group's power and the note says so. The promise changed with K127.
-- `CallsInAnOutageTest.aFactBehindAWaitingCall...` (4f7e7ebd): demands the question, not the old value.
-- `OpenEffectBugsTest.aClockThatStoodStill...` moved to `EffectGateTest`; it now reboots the groups, where it only stopped them.
-- `RolloutTest.aMachinesOwnFilesWin...` -> `onceThereIsADeploymentOnlyAnother...`; `filesThatReplacedOthers...` -> `filesThatWereReplacedByHand...`; deleted `aNewDiskRunsTheFilesThatHaveReplaced...` and `RestartPlannerTest.aRolloutIsWithdrawn...` (rule gone). `RolloutTest`'s "passed over" cases check one message. `RestoredRolloutTest`: edited connectors are now passed over, with a trouble (ed7507ce~2).
-- `UnseenRollbacksTest.aForkedGroupAcknowledgesNothing...` -> `aSideThatHasServed...` (the stop is the node's: `LostCopiesTest.anOperatorMayChoose...` demands that no write is taken). `HistoryChoiceTest` has the new orders. `NodeOrdersTest.joiningAgain...` first makes the node a member.
-- Planted faults rewritten for new code: `restore-holds-nothing`, `resend-on-a-guess`, `cluster/compensation-under-new-key` (they apply; not run).
-
-- RowFileTest.norIsOneThatIsSpeltOtherwise (6650deb2): the rows `Key,of brass`, `lock,key`, `KEY,` now stop the import; the first two moved to aLineThatMayBeAnotherHeader..., which loads them with --one-header. theHeaderOfAJoinedFileIsNoRow: same refusal, other words.
-- WhoIsWhoTest.anotherApplicationsTokenIsNoOperators (6c1692ad): its last assertion (agent accepted without audience) is reversed in norAnAgents_...; signOn() demands and strips `person:`. BearerRuleTest: a person's own-client token is now refused. ToolTest: 64.
-
-ba0a24fe:
-- `ApplicationTest.aNameThatALargeTransactionTakesLateRevokesAllOfIt` -> `NamesTest.aWriteUnderASecondNameIsRefused`, `soIsALargeOneThatTakesItsSecondNameLate`: it demanded N3001.
-- `OpenBugsTest`'s four keyless tests, `CopiesTest.anUpdateOfASoundCopyAndAWrongOneIsAsked`, `soIsOneAfterCopies...`, `oneWrongCopy...AtMostOneDecision` -> `CopiesTest.allElseIsRefused...`, `oneWrongCopy...OneDecision`, `anUpdateOfARowThatANewerForeignKey...`, `MigrationsTest.butTakesNoOtherRowIf...`: they demand the refusal.
-- For the same rule: `TrapsTest.workOnARowWithNoKey...` (a refusal, not `wrong-row`); `MigrationsTest.anUndoCrossesANewColumnOfATableWithNoKey` (no delete); `ParentsTest.theParentNeedsNoPrimaryKey` (mended by hand first); the keyless row of `OrderOfChangesTest` -> `alsoInATableWithNoKey` (order only, no undo); `SecondDatabaseTest` (keyless: the bot only inserts, which is weaker; all kinds: no refusal is allowed now, which is stricter).
-- `TrapsTest.noUndoCrossesAConversion` (`bigint` -> `text`) and `anUndoCrossesRenamedAddedAndDroppedColumns` (the row now comes back): N3105.
-0d13280b: `ForeignTablesTest.alsoItsTruncation` -> `alsoItsTruncation_whereThatCanBeGranted`.
-c951ebd0: `OpenBugsTest`'s clock and `keep` tests -> the two in `ValuesTest` above; `StatusTest.soIsALostUndoThatRelease050Made` demands `steps-lost`, not `failed-later`.
-Script: attach/failover-loses-undo-in-silence (N1406) is BROKEN on main, twice, at its `repair watch --settled` step, which with the rules waits for the backlog that the script needs. It was right before that landing. With the one-line diff in journal/bugs/N1406-failover-loses-undo.md it is right (one run).
-
-None that were in main. Two of my own new tests failed before they landed, and I changed the tests, so somebody else should check both:
-- NightTest#twoRevocations*: the second repair was `needs-approval`, and the test now approves it.
-- NightTest#withEightCompetingWriters*: an edit that ran before its order was committed fits no serial judge. The test now holds such a request back.
-
-- `SumsAreExact`: money now starts from the repair's stored `Holdings`, so it no longer checks the starting point itself. `StepsAreAsShown` checks that against the provider, on all sales as before and now also on those that are not right yet. Two wider forms of that new part each failed 1 of 200 seeds (200112889776, 59304587355) and were narrowed; the second is the known issue above. See the journal file.
-- `ShownPlansTest.noStopIsSuggestedForATakeBack` deleted with `Following.mayBeStopped`. `PermitsTest.aStopSendsNothingThatWasWithheld` now checks the orders offered for a take-back.
-- `RE_EXECUTED` became `KEPT` where a person keeps or leaves: `CompensationTest`, `LateNewsTest`, `PeoplesWordsTest` (3), `DecisionsTest`.
-- Wording or columns: `ConsoleFactsTest`, `ConsoleTruthTest`, `CommandsTest`. `ConsoleTest`'s posed plan also poses `next.orders`.
-- Planted faults rewritten for moved lines, not rerun: `compensation-does-not-wait`, `one-approver-is-enough`.
-
-- `PermitsTest.aLimitCountsEffectsWhoseDoubtWasSettledAfterTheDraft`: the apply is now refused, since the plan shows 2. New `...AfterTheApproval` keeps the permit's check.
-- `MoneyTest.aPaymentThatFailsAfter...` jumped the clock, so the answer never arrived. It now runs the clock.
-- The record check: journal/patches/record-check.patch (`patch -p1` in the repro folder; it includes promises/record.patch). Rules are tabled in journal/record-check.md. Look hardest at: `is_copy`, `past`, `room`/`ahead`, `holds` (taken from history, then bounded), and the held-call branch, which no run exercised.
+Not read: the oracle's `Hold` and `Released`, `NamesTest`, `ValuesTest`, `HistoryChoiceTest`, the changes of wording and to `kept`, and the planted faults that were fitted to moved lines.
+**Six of those have not been seen to be caught since:** `restore-holds-nothing`, `resend-on-a-guess`, `cluster/compensation-under-new-key`, `compensation-does-not-wait`, `one-approver-is-enough` and `moving-effect-outlives-a-loss`, which was caught only by hand.

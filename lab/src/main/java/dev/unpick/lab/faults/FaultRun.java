@@ -224,7 +224,8 @@ final class FaultRun implements AutoCloseable {
     commander.audit(repairs);
     reportRepairs(repairs);
     figures.put("drained_s", board.longestSeconds());
-    OutsideDecisions.judge(bed.inspector(), machines == null ? Set.of() : machines.blackedOut(), logbook);
+    OutsideDecisions.judge(
+        bed.inspector(), machines == null ? Set.of() : machines.blackedOut(), logbook);
     Costs.judge(bed.inspector(), repairs, logbook);
     WaitingEffects.of(bed.inspector(), repairs)
         .needless()

@@ -41,7 +41,8 @@ final class OutsideDecisions {
       case "outcome-unknown" ->
           effect.kind().equals("mail")
               || collected
-              || (blackedOut.contains(effect.action().partition()) && effect.note().contains("have rebooted"));
+              || (blackedOut.contains(effect.action().partition())
+                  && effect.note().contains("have rebooted"));
       case "late" -> booking;
       case "refused" -> collected;
       default -> false;

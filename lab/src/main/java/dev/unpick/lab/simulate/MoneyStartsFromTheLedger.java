@@ -87,7 +87,8 @@ final class MoneyStartsFromTheLedger implements Checker {
     }
   }
 
-  private void check(RepairView repair, Revised action, EffectId effect, Run.@Nullable Effect held) {
+  private void check(
+      RepairView repair, Revised action, EffectId effect, Run.@Nullable Effect held) {
     Set<Long> possible = totalsSince(repair, effect.token());
     var references = new HashSet<String>();
     Stream.concat(
@@ -111,7 +112,8 @@ final class MoneyStartsFromTheLedger implements Checker {
     }
     require(
         possible.contains(amount(held)),
-        () -> "Repair %d starts from %s, not %s: %s".formatted(repair.id(), held, possible, action));
+        () ->
+            "Repair %d starts from %s, not %s: %s".formatted(repair.id(), held, possible, action));
   }
 
   private Set<Long> totalsSince(RepairView repair, String token) {
