@@ -78,5 +78,4 @@ On three real nodes with four writers, the last write was acknowledged 0.5 s aft
 ## What remains
 
 - A gone majority serves until it meets a survivor. The runbook says what to do.
-- A folder that has never run under 0.4.0 has no reigns, so within one lineage it passes for an old one of the same history.
 - A group that never lost its majority has one history. So has one whose old replicas came back, and gave way, before any that had writes of their own. The winners take its orders over. The runbook says so.

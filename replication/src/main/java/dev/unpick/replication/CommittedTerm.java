@@ -19,6 +19,22 @@ public record CommittedTerm(Position start, long token, long priorTerm) {
     return new CommittedTerm(new Position(term, 0), 0, 0);
   }
 
+  /**
+   * Stands for one of the last entries of that part, which is all that can show whose history it
+   * is. Its index is negated, and its token is a digest of its data, or 0 if the log has none.
+   */
+  public static CommittedTerm sample(Position entry, long digest) {
+    return new CommittedTerm(new Position(entry.term(), -entry.index()), digest, 0);
+  }
+
+  boolean isSample() {
+    return start.index() < 0;
+  }
+
+  boolean hasOtherData(CommittedTerm sample) {
+    return start.equals(sample.start) && token != 0 && sample.token != 0 && token != sample.token;
+  }
+
   public boolean isRecorded() {
     return start.index() > 0;
   }

@@ -72,7 +72,7 @@ public record Fork(Census census, Map<String, LogHistory> histories) {
         rivals.stream()
             .filter(it -> log.members().contains(it.node()) && !divides(it.node(), log.node()))
             .count();
-    return log.appliedIndex() > shared
+    return (log.appliedIndex() > shared && !LogHistory.predatesReigns(own.reigns()))
         || own.reigns().stream().anyMatch(it -> it.start().index() > shared)
         || holders > log.members().size() / 2;
   }

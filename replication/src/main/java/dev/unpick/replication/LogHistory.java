@@ -7,22 +7,52 @@ import java.util.Set;
  * Enough of a log to tell where it parts from another, also once its entries have been dropped.
  *
  * @param lineage as its folder has it
- * @param reigns oldest first. Any may be missing, which makes logs seem to share less than they do.
+ * @param reigns by the index of their start. Any may be missing, which makes logs seem to share less than they do.
  */
 public record LogHistory(long lineage, Position last, List<CommittedTerm> reigns) {
 
-  /** Whether these cannot both be from one history. */
+  /** Whether these cannot both be from one history, or lack the proof that an old log needs. */
   public static boolean contradict(List<CommittedTerm> some, List<CommittedTerm> others) {
     return beginsTooEarly(some, others)
         || beginsTooEarly(others, some)
+        || isUnproven(some, others)
+        || isUnproven(others, some)
         || cross(recorded(some), recorded(others));
   }
 
   private static boolean beginsTooEarly(List<CommittedTerm> some, List<CommittedTerm> others) {
-    return !others.isEmpty()
-        && !others.getFirst().isRecorded()
-        && recorded(some).stream()
-            .anyMatch(it -> it.start().term() <= others.getFirst().start().term());
+    return others.stream()
+        .filter(old -> old.start().index() == 0)
+        .anyMatch(
+            old -> recorded(some).stream().anyMatch(it -> it.start().term() <= old.start().term()));
+  }
+
+  /** A log from before reigns fits another only if one of them has the other's last old data. */
+  private static boolean isUnproven(List<CommittedTerm> some, List<CommittedTerm> others) {
+    if (!predatesReigns(some) || others.isEmpty()) {
+      return false;
+    }
+    List<CommittedTerm> own = some.stream().filter(CommittedTerm::isSample).toList();
+    List<CommittedTerm> theirs = others.stream().filter(CommittedTerm::isSample).toList();
+    return own.stream().anyMatch(one -> theirs.stream().anyMatch(one::hasOtherData))
+        || !(reaches(own, theirs) || reaches(theirs, own));
+  }
+
+  static boolean predatesReigns(List<CommittedTerm> reigns) {
+    return !reigns.isEmpty() && !reigns.getLast().isRecorded();
+  }
+
+  /** Samples are newest first. A log without data has its last in the snapshot, or before that. */
+  private static boolean reaches(List<CommittedTerm> samples, List<CommittedTerm> others) {
+    for (CommittedTerm other : others) {
+      if (samples.stream().anyMatch(it -> it.start().equals(other.start()))) {
+        return true;
+      }
+      if (other.token() != 0) {
+        return false;
+      }
+    }
+    return false;
   }
 
   private static List<CommittedTerm> recorded(List<CommittedTerm> reigns) {

@@ -1,5 +1,8 @@
 package dev.unpick.replication.raft;
 
+import dev.unpick.replication.LogRecord;
+import java.util.zip.CRC32C;
+import java.util.ArrayList;
 import dev.unpick.replication.CommittedTerm;
 import dev.unpick.replication.LogHistory;
 import dev.unpick.replication.Position;
@@ -19,23 +22,47 @@ import java.util.TreeMap;
  * lack any of them, but two replicas of one history never contradict each other.
  */
 final class GroupIdentity {
+  /** An old replica that lags by more entries than this has no proof, and an operator is asked. */
+  private static final int SAMPLES = 128;
+
   private final Host host;
   private final WriteQueue writes;
   private final TreeMap<Long, CommittedTerm> byIndex = new TreeMap<>();
   private volatile List<CommittedTerm> all = List.of();
 
   /** The last argument is the end of the log, which may have been rolled back without the rest. */
-  GroupIdentity(Host host, ReplicaDisk disk, WriteQueue writes, Position last) throws IOException {
+  GroupIdentity(Host host, ReplicaDisk disk, WriteQueue writes, Position snapshot, Position last) throws IOException {
     this.host = host;
     this.writes = writes;
     List<CommittedTerm> stored = disk.storedReigns();
     add(stored, last);
     if (stored.isEmpty() && last.index() > 0 && disk.mayPredateReigns()) {
       add(List.of(CommittedTerm.unrecordedThrough(last.term())), last);
+      add(samplesOf(disk, snapshot, last), last);
     }
     if (byIndex.size() != stored.size()) {
       writes.saveReigns(all());
     }
+  }
+
+  private static List<CommittedTerm> samplesOf(ReplicaDisk disk, Position snapshot, Position last)
+      throws IOException {
+    var samples = new ArrayList<CommittedTerm>();
+    long first = Math.max(1, last.index() - SAMPLES + 1);
+    if (snapshot.index() >= first) {
+      samples.add(CommittedTerm.sample(snapshot, 0));
+    }
+    for (long index = Math.max(first, disk.firstIndex()); index <= last.index(); index++) {
+      LogRecord entry = disk.read(index);
+      var digest = new CRC32C();
+      if (entry instanceof LogRecord.Data data) {
+        digest.update(data.bytes().duplicate());
+      }
+      if (entry != null) {
+        samples.add(CommittedTerm.sample(new Position(entry.term(), index), digest.getValue()));
+      }
+    }
+    return samples;
   }
 
   /** Oldest first. Any thread may ask. */
@@ -60,7 +87,10 @@ final class GroupIdentity {
   /** Takes its leader's, as far as it has applied that leader's log. */
   void learn(List<CommittedTerm> leaders, Position applied) {
     List<CommittedTerm> before = all();
-    add(leaders, applied);
+    // Alone, what stands for the leader's old entries would make this log pass for an old one.
+    if (leaders.stream().anyMatch(it -> it.isRecorded() && isWithin(it, applied))) {
+      add(leaders, applied);
+    }
     if (!all().equals(before)) {
       writes.saveReigns(all());
     }
@@ -68,8 +98,12 @@ final class GroupIdentity {
 
   private void add(Collection<CommittedTerm> reigns, Position through) {
     reigns.stream()
-        .filter(it -> it.start().index() <= through.index() && it.start().term() <= through.term())
+        .filter(it -> isWithin(it, through))
         .forEach(it -> byIndex.put(it.start().index(), it));
     all = List.copyOf(byIndex.values());
+  }
+
+  private static boolean isWithin(CommittedTerm reign, Position end) {
+    return reign.start().index() <= end.index() && reign.start().term() <= end.term();
   }
 }

@@ -120,9 +120,7 @@ class UnseenRollbacksTest extends SimulatedGroup {
     finishMove();
     cluster.cutPower("c");
     putBackUnseen(earlier, "c");
-    for (String later : List.of("reigns", "serials")) {
-      Files.deleteIfExists(cluster.folder("c").resolve(later));
-    }
+    predateReigns("c");
 
     cluster.forked = true;
     start("c", "abc");
@@ -130,6 +128,62 @@ class UnseenRollbacksTest extends SimulatedGroup {
 
     assertThat(cluster.fork().needsChoiceFor("c")).isTrue();
     assertThat(status("c").disk()).isEqualTo(LogStatus.Disk.SUPERSEDED);
+  }
+
+  @Test
+  void norForAnotherFromBeforeReigns_whichServesOn() throws IOException {
+    found(1);
+    write(3);
+    finishMove();
+    Path earlier = backUp("abc");
+    restore(root.resolve("nothing"), "abc");
+    cluster.goBackTo(0);
+    finishMove();
+    write(6);
+    finishMove();
+    names("abc").forEach(cluster::kill);
+    putBackUnseen(earlier, "c");
+    predateReigns("abc");
+    cluster.forked = true;
+    start("ab", "abc");
+    network.runFor(5000);
+
+    start("c", "abc");
+    network.runFor(5000);
+
+    assertThat(status("c").disk()).isEqualTo(LogStatus.Disk.SUPERSEDED);
+    assertThat(cluster.fork().needsChoiceFor("c")).isTrue();
+    assertThat(cluster.fork().isContested()).isFalse();
+    write(1);
+  }
+
+  @Test
+  void oneFromBeforeReignsThatOnlyLagsCatchesUp() throws IOException {
+    found(1);
+    write(3);
+    finishMove();
+    cluster.kill("c");
+    network.runFor(5000);
+    write(2);
+    names("ab").forEach(cluster::kill);
+    predateReigns("abc");
+    start("ab", "abc");
+    network.runFor(5000);
+    write(2);
+
+    start("c", "abc");
+    network.runFor(5000);
+
+    assertThat(status("c").disk()).isEqualTo(LogStatus.Disk.CURRENT);
+    assertThat(status("c").last()).isEqualTo(status("a").last());
+  }
+
+  private void predateReigns(String nodes) throws IOException {
+    for (String name : names(nodes)) {
+      for (String later : List.of("reigns", "serials")) {
+        Files.deleteIfExists(cluster.folder(name).resolve(later));
+      }
+    }
   }
 
   private void resumeFromCAndStartTheOthersWithoutIt() throws IOException {
