@@ -1,5 +1,10 @@
 package dev.unpick.oracle;
 
+import dev.unpick.model.store.Tables;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Batch;
+import dev.unpick.core.state.Staging;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -109,8 +114,7 @@ final class UndoneRejectionTest {
     assertThat(refusalOf(() -> creditFor(rejection)).problem()).isEqualTo(Problem.STALE_RECEIPT);
   }
 
-  @Test
-  void whatAnEarlierReleaseUndidWithoutAskingIsNoError_butUnproven() {
+  private Reply.Refused undoneByAnEarlierRelease(boolean thenUpgraded) {
     Reply.Refused rejection = buyOnAWrongStock();
     unpick.revoke("buyer");
     ActionId purchase = requireNonNull(rejection.action());
@@ -119,9 +123,30 @@ final class UndoneRejectionTest {
     group.stop(0);
     Forgery.replace(
         group.store(), Revised.never(undone.action()).plus(undone.standing().with(Run.CANCELLED)));
+    if (thenUpgraded) {
+    byte[] unread = Staging.tagged(Tables.Meta.EARLIER_REFUSALS_READ, new byte[0]);
+    long last = group.store().lastBatch();
+    var puts = List.of(new Batch.Put(Spaces.META, unread, null));
+    group.store().apply(new Batch(last + 1, last, puts, List.of(), List.of(), 0));
+}
     group.start();
+    return rejection;
+  }
 
-    creditFor(rejection);
+  @Test
+  void whoeverCitesOneThatAnEarlierReleaseUndidIsAskedToo() {
+    ActionId credit = creditFor(undoneByAnEarlierRelease(true));
+
+    unpick.advance(Duration.ofSeconds(5));
+
+    assertThat(unpick.status(credit)).contains(Status.AWAITING_DECISION);
+    assertVerifies();
+    assertThat(check(unpick.repairs()).exempt()).doesNotContainKey(Oracle.Exemption.UNPROVEN);
+  }
+
+  @Test
+  void whatAnEarlierReleaseUndidWithoutAskingIsNoError_butUnproven() {
+    creditFor(undoneByAnEarlierRelease(false));
 
     assertThat(check(unpick.repairs()).wrongStatuses()).as("by this release").isOne();
     Report earlier = check(Forgery.withoutWithheld(unpick.repairs()));

@@ -31,7 +31,7 @@ public record Run(
 
   /**
    * What a refused request is cancelled to. It is replayed no more, so whoever cited it is asked.
-   * Earlier releases stored {@link #CANCELLED}, which leaves its citations as they were.
+   * Earlier releases stored {@link #CANCELLED}, which a follow-up replaces after the upgrade.
    */
   public static final Run CANCELLED_REFUSAL =
       refused(Status.CANCELLED, "", "Its refusal no longer counts", Reads.NONE);

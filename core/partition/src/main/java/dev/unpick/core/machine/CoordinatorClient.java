@@ -122,7 +122,7 @@ final class CoordinatorClient {
     revocations = parts.revocations();
     gossip = new Gossip(revocations, parts.post(), parts.id(), parts.catalog().partitionCount());
     earlierFailures = new EarlierFailures(parts);
-    earlierUndos = new EarlierUndos(parts);
+    earlierUndos = new EarlierUndos(parts, this::requestVerdict);
     reviews = new PartitionReviews(parts, outbox);
     followUps =
         staging.table(

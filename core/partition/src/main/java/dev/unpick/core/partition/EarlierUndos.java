@@ -1,5 +1,7 @@
 package dev.unpick.core.partition;
 
+import dev.unpick.model.history.Ruling;
+import java.util.function.Consumer;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
@@ -14,25 +16,31 @@ import dev.unpick.model.store.Tables;
 import java.util.List;
 
 /**
- * Releases before 0.4.0 let a person undo a posting that its sender also reversed. The record does
+ * Reads a partition's revised actions once, for what earlier releases undid without asking.
+ *
+ * <p>Those before 0.4.0 let a person undo a posting that its sender also reversed. The record does
  * not tie a reversal of that time to its posting, so a ledger lists each one that a person changed.
+ *
+ * <p>Those before 0.6.0 left an undone refusal as it was for whoever cites it. A follow-up undoes
+ * each again, which asks them.
  */
 public final class EarlierUndos {
   private static final int ACTIONS_PER_TICK = 256;
 
   private final Parts parts;
-  private final Register<Position> cursor;
+  private final Consumer<Ruling.Verdict> followUps;
+  private final Register<Position> postingsRead;
+  private final Register<Position> refusalsRead;
 
-  public EarlierUndos(Parts parts) {
+  public EarlierUndos(Parts parts, Consumer<Ruling.Verdict> followUps) {
     this.parts = parts;
-    cursor =
-        parts
-            .staging()
-            .register(
-                Spaces.QUESTIONS,
-                Tables.Questions.EARLIER_UNDOS_READ,
-                Codec.POSITION,
-                Position.START);
+    this.followUps = followUps;
+    postingsRead = cursor(Spaces.QUESTIONS, Tables.Questions.EARLIER_UNDOS_READ);
+    refusalsRead = cursor(Spaces.META, Tables.Meta.EARLIER_REFUSALS_READ);
+  }
+
+  private Register<Position> cursor(int space, char tag) {
+    return parts.staging().register(space, tag, Codec.POSITION, Position.START);
   }
 
   /**
@@ -40,21 +48,37 @@ public final class EarlierUndos {
    * undo more.
    */
   public void tick() {
-    if (cursor.get().equals(Position.END)
-        || !parts.history().isUnmarked(parts.history().firstClock())) {
+    if (parts.history().isUnmarked(parts.history().firstClock())) {
+      readOn(postingsRead, this::examinePosting);
+    }
+    readOn(refusalsRead, this::examineRefusal);
+  }
+
+  private void readOn(Register<Position> cursor, Consumer<Position> examine) {
+    if (cursor.get().equals(Position.END)) {
       return;
     }
     List<Position> page =
         new Archive(parts.staging().store())
             .revisedPositions(cursor.get(), Quota.page(ACTIONS_PER_TICK));
-    page.stream()
-        .filter(position -> parts.history().isUnmarked(position.clock()))
-        .forEach(this::examine);
-    cursor.set(page.isEmpty() ? Position.END : page.getLast());
+    page.forEach(examine);
+    cursor.setLazily(page.isEmpty() ? Position.END : page.getLast());
   }
 
-  private void examine(Position position) {
+  private void examineRefusal(Position position) {
     Action action = parts.history().live(position);
+    Revised refusal =
+        action != null && action.isRefusedRequest() ? parts.history().get(position) : null;
+    if (refusal != null
+        && refusal.current().isCancelled()
+        && !refusal.current().isCancelledRefusal()) {
+      followUps.accept(Ruling.Verdict.retry(new ActionId(parts.id(), position)));
+    }
+  }
+
+  private void examinePosting(Position position) {
+    Action action =
+        parts.history().isUnmarked(position.clock()) ? parts.history().live(position) : null;
     Revised posting = action != null && action.isPosting() ? parts.history().get(position) : null;
     if (posting != null && posting.isChangedByHand()) {
       parts

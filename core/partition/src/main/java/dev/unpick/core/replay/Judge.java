@@ -65,7 +65,10 @@ final class Judge {
 
   private @Nullable Revision cancel() {
     Run cancelled = replayContext.action.isRefusedRequest() ? Run.CANCELLED_REFUSAL : Run.CANCELLED;
-    return published.run().isCancelled() && isOfferedAs(published) && orders.isNone()
+    boolean stands =
+        published.run().isCancelled()
+            && published.run().isCancelledRefusal() == cancelled.isCancelledRefusal();
+    return stands && isOfferedAs(published) && orders.isNone()
         ? null
         : replayContext.revision(cancelled, null, false);
   }
