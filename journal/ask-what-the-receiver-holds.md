@@ -67,18 +67,6 @@ A needs a new key, or the payment is never made. In B a new key pays twice. The 
 
 See [its own entry](recalling-handovers.md).
 
-## Still open: an id that is issued again (K112)
-
-A lost history whose clock was ahead has used positions that no survivor knows, anywhere in the next ten minutes, or beyond if most clocks were wrong. We found no sound rule within today's positions.
-
-| Option | Why not |
-|---|---|
-| Jump ten minutes at each loss | A lost history may itself have jumped, from a fast clock. And every partition's positions follow, after every loss |
-| Let each lineage use one residue of the clock | Two restores of one backup must choose theirs blindly, so it only lowers the chance. It divides the rate at which a partition can issue positions |
-| Random bits in the position | Sound, and so this is no impossibility. It changes the key of every store and index, and every id |
-
-Keys and receipts do not depend on it. The harm that is left is an order that names a lost action.
-
 ## The run of restores
 
 Seed 203766558661626 had ended with a correction that was "waiting to see whether an open decision concerns it". The run took the cluster to be at rest when its backlogs were empty, and those count only effects that are in a lane or delayed. So it could stop the nodes during a review.

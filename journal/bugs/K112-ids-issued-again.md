@@ -4,9 +4,8 @@
 - **How it showed:** With positions ahead of the clocks, a new payment got a lost one's key, and the receiver dropped it. A receipt for a lost write was accepted.
 - **Cause:** All three were made of the position alone.
 - **Fix:** Each leader has a number that no other has, in any history. Receipts carry it, and only those of the source's present leader pass unchecked. Once a partition has lost history, it goes into each new effect's key.
-- **Test:** `ReusedPositionsTest.anIdThatIsIssuedAgainHasAnotherKey` and `aReceiptForALostWriteIsStale_thoughItsClockWasAhead`.
+- **Test:** `ReusedPositionsTest.aPaymentAtTheClockValueOfALostOneHasAnotherKey` and `aReceiptForALostWriteIsStale_thoughItsClockWasAhead`.
 - **What failed:** The first try forgot the key once the effect had settled, so its void named another.
 - **Cost:** Eight bytes in a receipt. After a loss, every effect keeps an outbox entry until it expires.
 - **The id:** A clock that is ahead only counts, so a recovery that skipped too little issued every lost id again. It now skips 100,000 positions for each second by which its lead has shrunk from ten minutes, the most that lets nodes link. That puts it up to a minute further ahead. `noIdIsIssuedAgain_thoughPositionsAreFarAheadOfTheClocks` failed before.
-- **Open:** That attempt fails if the clock was ahead only in the lost time (`norIfTheClockWasAheadOnlyInTheLostTime`). Nothing that survives knows those positions, so no rule for skipping avoids them. A new action must then fall in the very microsecond of a lost one. Only random bits in the position would end that, and every store and index is keyed by it. A tag in the id's text alone will not do, since partitions name each other's actions.
-- **Status.** Still open. See [the options](../ask-what-the-receiver-holds.md#still-open-an-id-that-is-issued-again-k112).
+- **The rest:** That fails if the clock was ahead only in the lost time, since nothing that survives knows those positions. Now [each loss begins a lineage](../lineage-in-positions.md), which is part of every later position. `norIfTheClockWasAheadOnlyInTheLostTime` and `anOrderThatNamesALostActionHitsNoOther` failed before.

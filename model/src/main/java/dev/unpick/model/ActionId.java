@@ -8,22 +8,24 @@ public record ActionId(int partition, Position position) {
   @JsonValue
   @Override
   public String toString() {
-    var text = new StringBuilder().append(partition).append('-');
-    boolean plain = position.isLive() && position.partition() == partition;
-    return (plain ? text.append(position.clock()) : text.append(position)).toString();
+    var text = new StringBuilder();
+    if (position.isLive() && position.partition() == partition) {
+      return text.append(position.issuer()).append('-').append(position.clock()).toString();
+    }
+    return text.append(partition).append('-').append(position).toString();
   }
 
   @JsonCreator
   public static ActionId parse(String text) {
     try {
       int dash = text.indexOf('-');
-      int partition = Integer.parseInt(text.substring(0, Math.max(dash, 0)));
+      int first = Integer.parseInt(text.substring(0, Math.max(dash, 0)));
       String rest = text.substring(dash + 1);
-      return new ActionId(
-          partition,
-          rest.contains(".")
-              ? Position.parse(rest)
-              : Position.live(Long.parseLong(rest), partition));
+      if (rest.contains(".")) {
+        return new ActionId(first, Position.parse(rest));
+      }
+      var position = new Position(Long.parseLong(rest), first, "");
+      return new ActionId(position.partition(), position);
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException("\"" + text + "\" is not an action id", e);
     }

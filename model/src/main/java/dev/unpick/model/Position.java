@@ -15,8 +15,17 @@ import org.jspecify.annotations.Nullable;
  * distance from that action, then the path to it. Ordering by distance first keeps the calls from
  * one partition to one key in the order of their parents, and the suffix grows by a few units a
  * hop.
+ *
+ * @param issuer the partition, and in front of its five digits the lineage: 0 until the partition
+ *     has lost history, and after that a number that tells its positions from the lost ones
  */
-public record Position(long clock, int partition, String suffix) implements Comparable<Position> {
+public record Position(long clock, int issuer, String suffix) implements Comparable<Position> {
+  private static final int LINEAGE_UNIT = 100_000;
+  public static final int LAST_LINEAGE = Integer.MAX_VALUE / LINEAGE_UNIT - 1;
+
+  /** Comes before a lineage in {@link #issuerUnits}. No suffix begins with it. */
+  private static final char LINEAGE = Character.MAX_VALUE;
+
   private static final int LAST_PARTITION = Character.MAX_VALUE;
   private static final char NAME = 0;
   private static final char AFTER_PREDECESSOR = 1;
@@ -28,6 +37,39 @@ public record Position(long clock, int partition, String suffix) implements Comp
 
   public static Position live(long clock, int partition) {
     return new Position(clock, partition, "");
+  }
+
+  public static Position live(long clock, int partition, int lineage) {
+    return new Position(clock, lineage * LINEAGE_UNIT + partition, "");
+  }
+
+  public int partition() {
+    return partitionOf(issuer);
+  }
+
+  static int partitionOf(int issuer) {
+    return issuer % LINEAGE_UNIT;
+  }
+
+  static int compareIssuers(int one, int other) {
+    int order = partitionOf(one) - partitionOf(other);
+    return order != 0 ? order : Integer.compare(one, other);
+  }
+
+  /** The issuer as text that sorts as it does, whichever suffix follows. */
+  public String issuerUnits() {
+    return issuer < LINEAGE_UNIT
+        ? String.valueOf((char) issuer)
+        : "" + (char) partition() + LINEAGE + (char) (issuer / LINEAGE_UNIT);
+  }
+
+  public static int readIssuer(CharBuffer units) {
+    int partition = units.get();
+    if (units.remaining() < 2 || units.charAt(0) != LINEAGE) {
+      return partition;
+    }
+    units.get();
+    return units.get() * LINEAGE_UNIT + partition;
   }
 
   /** Below every action with this clock value. */
@@ -58,12 +100,12 @@ public record Position(long clock, int partition, String suffix) implements Comp
       for (int shift = 48; shift >= 0; shift -= 16) {
         path.append((char) (clock >>> shift));
       }
-      path.append((char) partition).append(isLive() ? "\0" : suffix).append(step);
-      return new Position(predecessor.clock, predecessor.partition, path.toString());
+      path.append(issuerUnits()).append(isLive() ? "\0" : suffix).append(step);
+      return new Position(predecessor.clock, predecessor.issuer, path.toString());
     }
     String path =
         isLive() ? "\1" + AFTER_PARENT : (char) (suffix.charAt(0) + 1) + suffix.substring(1);
-    return new Position(clock, partition, path + step);
+    return new Position(clock, issuer, path + step);
   }
 
   /**
@@ -76,8 +118,8 @@ public record Position(long clock, int partition, String suffix) implements Comp
     }
     var identities = new StringBuilder().append(NAME);
     try {
-      Position root = trace(clock, partition, CharBuffer.wrap(suffix), identities);
-      return new Position(root.clock, root.partition, identities.toString());
+      Position root = trace(clock, issuer, CharBuffer.wrap(suffix), identities);
+      return new Position(root.clock, root.issuer, identities.toString());
     } catch (BufferUnderflowException _) {
       return this; // Somebody has made it up.
     }
@@ -87,7 +129,7 @@ public record Position(long clock, int partition, String suffix) implements Comp
   public Position nameOfChild(long identity) {
     Position own = name();
     return new Position(
-        own.clock, own.partition, (isLive() ? "" + NAME : own.suffix) + unitsOf(identity));
+        own.clock, own.issuer, (isLive() ? "" + NAME : own.suffix) + unitsOf(identity));
   }
 
   private static String unitsOf(long identity) {
@@ -99,9 +141,9 @@ public record Position(long clock, int partition, String suffix) implements Comp
   }
 
   /** Reads a path, and returns the live action at its start. */
-  private static Position trace(long clock, int partition, CharBuffer path, StringBuilder steps) {
+  private static Position trace(long clock, int issuer, CharBuffer path, StringBuilder steps) {
     var depths = new ArrayDeque<Character>();
-    Position root = live(clock, partition);
+    var root = new Position(clock, issuer, "");
     for (char depth = path.get(); depth != 0; depth = path.get()) {
       depths.push(depth);
       if (path.get() != AFTER_PREDECESSOR) {
@@ -111,7 +153,7 @@ public record Position(long clock, int partition, String suffix) implements Comp
       for (int part = 0; part < 4; part++) {
         parentClock = parentClock << 16 | path.get();
       }
-      root = live(parentClock, path.get());
+      root = new Position(parentClock, readIssuer(path), "");
     }
     for (char depth : depths) {
       for (int step = 0; step < depth; step++) {
@@ -127,7 +169,7 @@ public record Position(long clock, int partition, String suffix) implements Comp
 
   /** The least position above this one: a bound, never an action's. */
   public Position successor() {
-    return new Position(clock, partition, suffix + "\0");
+    return new Position(clock, issuer, suffix + "\0");
   }
 
   public boolean isLive() {
@@ -152,7 +194,7 @@ public record Position(long clock, int partition, String suffix) implements Comp
   }
 
   public long hash() {
-    return Hashes.of(Hashes.of(clock, partition), suffix);
+    return Hashes.of(Hashes.of(clock, issuer), suffix);
   }
 
   @Override
@@ -160,15 +202,15 @@ public record Position(long clock, int partition, String suffix) implements Comp
     if (clock != other.clock) {
       return Long.compare(clock, other.clock);
     }
-    return partition != other.partition
-        ? partition - other.partition
+    return issuer != other.issuer
+        ? compareIssuers(issuer, other.issuer)
         : suffix.compareTo(other.suffix);
   }
 
   @JsonValue
   @Override
   public String toString() {
-    var text = new StringBuilder().append(clock).append('.').append(partition);
+    var text = new StringBuilder().append(clock).append('.').append(issuer);
     suffix.chars().forEach(unit -> text.append('.').append(Integer.toHexString(unit)));
     return text.toString();
   }
@@ -191,7 +233,7 @@ public record Position(long clock, int partition, String suffix) implements Comp
   public boolean equals(@Nullable Object other) {
     return other instanceof Position that
         && clock == that.clock
-        && partition == that.partition
+        && issuer == that.issuer
         && suffix.equals(that.suffix);
   }
 

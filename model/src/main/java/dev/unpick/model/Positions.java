@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Positions {
   private static final int CLOCK = 0;
-  private static final int PARTITION = 1;
+  private static final int ISSUER = 1;
   private static final int WORDS = 2;
 
   private final int stride;
@@ -32,15 +32,15 @@ public final class Positions {
   }
 
   public Position get(int index) {
-    return new Position(clock(index), partition(index), suffix(index));
+    return new Position(clock(index), issuer(index), suffix(index));
   }
 
   public long clock(int index) {
     return data[index * stride + CLOCK];
   }
 
-  public int partition(int index) {
-    return (int) data[index * stride + PARTITION];
+  public int issuer(int index) {
+    return (int) data[index * stride + ISSUER];
   }
 
   public String suffix(int index) {
@@ -58,12 +58,12 @@ public final class Positions {
   /**
    * As {@link Encoder#position} would write it, unless it shares its path with the one before. The
    * calls of a replay-only chain have ever longer paths, which differ only in their first unit, the
-   * depth, and at the end. Those get no clock, and the shared length in place of their partition.
+   * depth, and at the end. Those get no clock, and the shared length in place of their issuer.
    */
   public Encoder write(int index, Encoder out) {
     String path = suffix(index);
     int shared = 1;
-    if (index > 0 && clock(index) == clock(index - 1) && partition(index) == partition(index - 1)) {
+    if (index > 0 && clock(index) == clock(index - 1) && issuer(index) == issuer(index - 1)) {
       String previous = suffix(index - 1);
       int most = Math.min(path.length(), previous.length());
       while (shared < most && path.charAt(shared) == previous.charAt(shared)) {
@@ -71,7 +71,7 @@ public final class Positions {
       }
     }
     return shared == 1
-        ? out.number(clock(index)).number(partition(index)).text(path)
+        ? out.number(clock(index)).number(issuer(index)).text(path)
         : out.number(0).number(shared).text(path.charAt(0) + path.substring(shared));
   }
 
@@ -82,9 +82,8 @@ public final class Positions {
       return read;
     }
     String own = read.suffix();
-    String path =
-        own.charAt(0) + suffix(size - 1).substring(1, read.partition()) + own.substring(1);
-    return new Position(clock(size - 1), partition(size - 1), path);
+    String path = own.charAt(0) + suffix(size - 1).substring(1, read.issuer()) + own.substring(1);
+    return new Position(clock(size - 1), issuer(size - 1), path);
   }
 
   /** Compares the position at an index with another. */
@@ -93,7 +92,7 @@ public final class Positions {
     if (clock != other.clock()) {
       return clock < other.clock() ? -1 : 1;
     }
-    int order = partition(index) - other.partition();
+    int order = Position.compareIssuers(issuer(index), other.issuer());
     return order != 0 ? order : suffix(index).compareTo(other.suffix());
   }
 
@@ -129,7 +128,7 @@ public final class Positions {
   /** The caller keeps the order. */
   public void set(int index, Position position) {
     data[index * stride + CLOCK] = position.clock();
-    data[index * stride + PARTITION] = position.partition();
+    data[index * stride + ISSUER] = position.issuer();
     if (suffixes == null && !position.isLive()) {
       suffixes = new String[data.length / stride];
       Arrays.fill(suffixes, "");

@@ -3,6 +3,7 @@ package dev.unpick.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.codec.Keys;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,32 @@ class PositionTest {
     assertThat(Keys.position(Keys.of(deepest))).isEqualTo(deepest);
     assertThat(ActionId.parse(new ActionId(4, deepest).toString()))
         .isEqualTo(new ActionId(4, deepest));
+  }
+
+  @Test
+  void aLineageSurvivesTextKeysAndNames_andSortsWithItsPartition() {
+    Position drawn = Position.live(100, 2, Position.LAST_LINEAGE);
+    Position behind = drawn.child(0, 7, Position.live(500, 2, 9));
+    var all =
+        List.of(
+            parent,
+            parent.child(0, 7, null),
+            drawn,
+            drawn.successor(),
+            drawn.child(0, 7, null),
+            Position.live(100, 3),
+            Position.after(100),
+            behind);
+
+    assertThat(all).isSorted().doesNotHaveDuplicates();
+    assertThat(all.stream().map(Keys::of)).isSortedAccordingTo(Arrays::compareUnsigned);
+    for (Position each : all) {
+      assertThat(Keys.position(Keys.of(each))).isEqualTo(each);
+      var id = new ActionId(2, each);
+      assertThat(ActionId.parse(id.toString())).isEqualTo(id);
+    }
+    assertThat(behind.name()).isEqualTo(drawn.nameOfChild(7)).isNotEqualTo(parent.nameOfChild(7));
+    assertThat(new ActionId(2, Position.live(100, 2, 71))).hasToString("7100002-100");
   }
 
   @Test

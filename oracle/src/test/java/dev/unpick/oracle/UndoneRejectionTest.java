@@ -1,14 +1,10 @@
 package dev.unpick.oracle;
 
-import dev.unpick.model.store.Tables;
-import dev.unpick.model.store.Spaces;
-import dev.unpick.model.store.Batch;
-import dev.unpick.core.state.Staging;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
@@ -18,6 +14,9 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -28,6 +27,7 @@ import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.RefusedException;
 import dev.unpick.testkit.TestCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -124,11 +124,11 @@ final class UndoneRejectionTest {
     Forgery.replace(
         group.store(), Revised.never(undone.action()).plus(undone.standing().with(Run.CANCELLED)));
     if (thenUpgraded) {
-    byte[] unread = Staging.tagged(Tables.Meta.EARLIER_REFUSALS_READ, new byte[0]);
-    long last = group.store().lastBatch();
-    var puts = List.of(new Batch.Put(Spaces.META, unread, null));
-    group.store().apply(new Batch(last + 1, last, puts, List.of(), List.of(), 0));
-}
+      byte[] unread = Staging.tagged(Tables.Meta.EARLIER_REFUSALS_READ, new byte[0]);
+      long last = group.store().lastBatch();
+      var puts = List.of(new Batch.Put(Spaces.META, unread, null));
+      group.store().apply(new Batch(last + 1, last, puts, List.of(), List.of(), 0));
+    }
     group.start();
     return rejection;
   }

@@ -7,7 +7,8 @@ import java.util.Set;
  * Enough of a log to tell where it parts from another, also once its entries have been dropped.
  *
  * @param lineage as its folder has it
- * @param reigns by the index of their start. Any may be missing, which makes logs seem to share less than they do.
+ * @param reigns by the index of their start. Any may be missing, which makes logs seem to share
+ *     less than they do.
  */
 public record LogHistory(long lineage, Position last, List<CommittedTerm> reigns) {
 

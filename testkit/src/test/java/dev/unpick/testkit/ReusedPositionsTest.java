@@ -1,12 +1,13 @@
 package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
-import dev.unpick.testsupport.KnownBug;
+import dev.unpick.model.view.Amendment;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -42,7 +43,23 @@ final class ReusedPositionsTest extends RestoredBank {
 
     twiceAtOnePosition(() -> ids.add(unpick.as("clerk").call(RAISE, new Sum("ann", 2)).action()));
 
-    KnownBug.stillBreaks(() -> assertThat(ids).doesNotHaveDuplicates());
+    assertThat(ids.getFirst().position().clock()).isEqualTo(ids.getLast().position().clock());
+    assertThat(ids.stream().map(ActionId::toString)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anOrderThatNamesALostActionHitsNoOther() {
+    var ids = new ArrayList<ActionId>();
+    twiceAtOnePosition(() -> ids.add(unpick.as("clerk").call(RAISE, new Sum("ann", 2)).action()));
+    release();
+    closeTheLoss();
+    unpick.cluster().groups().forEach(Group::restart);
+
+    assertThatThrownBy(() -> unpick.amend(Amendment.undo(ids.getFirst())))
+        .hasMessageContaining(ids.getFirst().toString());
+    assertThat(unpick.get(LEVEL, "ann")).isEqualTo(2);
+    unpick.amend(Amendment.undo(ActionId.parse(ids.getLast().toString())));
+    assertThat(unpick.get(LEVEL, "ann")).isEqualTo(1);
   }
 
   /** Two restores of one backup, after each of which a fast clock shows the same time. */
@@ -61,16 +78,16 @@ final class ReusedPositionsTest extends RestoredBank {
   }
 
   @Test
-  void anIdThatIsIssuedAgainHasAnotherKey() {
-    var ids = new HashSet<ActionId>();
+  void aPaymentAtTheClockValueOfALostOneHasAnotherKey() {
+    var clocks = new HashSet<Long>();
 
     twiceAtOnePosition(
         () -> {
-          ids.add(request("pay", ""));
+          clocks.add(request("pay", "").position().clock());
           release();
         });
 
-    assertThat(ids).hasSize(1);
+    assertThat(clocks).hasSize(1);
     assertThat(unpick.receivers().standing(WIRE)).hasSize(2);
     closeTheLoss();
     unpick.cluster().groups().forEach(Group::restart);

@@ -1,6 +1,7 @@
 package dev.unpick.verify;
 
 import dev.unpick.model.Position;
+import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
@@ -46,9 +47,11 @@ final class RecordedLosses implements LostHistory {
     Position root = action.name();
     Store store = stores.get(root.partition() - 1);
     synchronized (store) {
-      return root.clock() >= firstClock
-          && mayBeLost(root.partition(), root)
-          && store.record(root.clock()) == null;
+      if (root.clock() < firstClock || !mayBeLost(root.partition(), root)) {
+        return false;
+      }
+      byte[] record = store.record(root.clock());
+      return record == null || HistoryCodec.header(record).position().issuer() != root.issuer();
     }
   }
 

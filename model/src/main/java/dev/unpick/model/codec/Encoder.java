@@ -165,7 +165,7 @@ public final class Encoder {
   }
 
   public Encoder position(Position position) {
-    return number(position.clock()).number(position.partition()).text(position.suffix());
+    return number(position.clock()).number(position.issuer()).text(position.suffix());
   }
 
   public Encoder row(RowRef row) {

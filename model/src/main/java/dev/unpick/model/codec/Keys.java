@@ -3,6 +3,7 @@ package dev.unpick.model.codec;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.Arrays;
 
 /** Store keys whose byte order is the order of what they stand for. */
@@ -14,18 +15,19 @@ public final class Keys {
   }
 
   public static byte[] of(Position position) {
-    String suffix = position.suffix();
-    var key = ByteBuffer.allocate(Long.BYTES + 2 + 2 * suffix.length());
-    key.putLong(position.clock()).putChar((char) position.partition());
-    for (int i = 0; i < suffix.length(); i++) {
-      key.putChar(suffix.charAt(i));
+    String units = position.issuerUnits().concat(position.suffix());
+    var key = ByteBuffer.allocate(Long.BYTES + 2 * units.length()).putLong(position.clock());
+    for (int i = 0; i < units.length(); i++) {
+      key.putChar(units.charAt(i));
     }
     return key.array();
   }
 
   public static Position position(byte[] key) {
     var in = ByteBuffer.wrap(key);
-    return new Position(in.getLong(), in.getChar(), in.asCharBuffer().toString());
+    long clock = in.getLong();
+    CharBuffer units = in.asCharBuffer();
+    return new Position(clock, Position.readIssuer(units), units.toString());
   }
 
   /** The table, then each UTF-16 unit in one byte or three, so keys sort as Java's strings do. */

@@ -133,7 +133,7 @@ public final class RevisionPage {
     out.position(page.from).position(page.until).number(refs.size());
     long clock = page.from.clock();
     for (int index = 0; index < refs.size(); index++) {
-      out.number(refs.clock(index) - clock).number(refs.partition(index)).text(refs.suffix(index));
+      out.number(refs.clock(index) - clock).number(refs.issuer(index)).text(refs.suffix(index));
       out.number(refs.word(index, HEAD)).number(refs.word(index, ADDRESS));
       clock = refs.clock(index);
     }

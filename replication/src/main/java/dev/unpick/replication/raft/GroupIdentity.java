@@ -1,16 +1,16 @@
 package dev.unpick.replication.raft;
 
-import dev.unpick.replication.LogRecord;
-import java.util.zip.CRC32C;
-import java.util.ArrayList;
 import dev.unpick.replication.CommittedTerm;
 import dev.unpick.replication.LogHistory;
+import dev.unpick.replication.LogRecord;
 import dev.unpick.replication.Position;
 import dev.unpick.replication.disk.ReplicaDisk;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 
 /**
  * A group's identity: its founding and all its {@link CommittedTerm}s, as far as this replica
@@ -31,7 +31,8 @@ final class GroupIdentity {
   private volatile List<CommittedTerm> all = List.of();
 
   /** The last argument is the end of the log, which may have been rolled back without the rest. */
-  GroupIdentity(Host host, ReplicaDisk disk, WriteQueue writes, Position snapshot, Position last) throws IOException {
+  GroupIdentity(Host host, ReplicaDisk disk, WriteQueue writes, Position snapshot, Position last)
+      throws IOException {
     this.host = host;
     this.writes = writes;
     List<CommittedTerm> stored = disk.storedReigns();

@@ -132,7 +132,7 @@ final class OutboxStore {
     Position position = id.action().position();
     return new Encoder()
         .fixed(position.clock())
-        .number(position.partition())
+        .number(position.issuer())
         .text(position.suffix())
         .text(id.name())
         .toBytes();

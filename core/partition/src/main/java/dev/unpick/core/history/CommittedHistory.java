@@ -43,7 +43,7 @@ public final class CommittedHistory extends HistoryView {
 
   /** Of the partition's own history it uses only what any thread may. */
   public CommittedHistory(History history, StoreReader store, RevisionBlocks blocks) {
-    super(history.partition, store, blocks);
+    super(history.partition, history.positions, store, blocks);
     revisedPositions = history.revisedPositions.readerOf(store);
     replayTerms = history.replayTerms.readerOf(store);
     replays = History.replaysIn(store);

@@ -58,7 +58,11 @@ public final class History extends HistoryView {
 
   private History(
       int partition, Staging staging, Rows rows, CounterMarks counters, RevisionStore revisions) {
-    super(partition, staging.store(), new RevisionBlocks(staging.store(), revisions::recent));
+    super(
+        partition,
+        new LivePositions(partition, staging),
+        staging.store(),
+        new RevisionBlocks(staging.store(), revisions::recent));
     this.staging = staging;
     this.rows = rows;
     this.counters = counters;
@@ -134,6 +138,11 @@ public final class History extends HistoryView {
     }
   }
 
+  /** Later actions get positions that no lost history has used. */
+  public void beginLineage(long afterClock, long draw) {
+    positions.beginLineage(afterClock, draw);
+  }
+
   /** Makes an epoch's entry the latest word on the action at a position. */
   public void publish(Position position, RevisionRef ref) {
     index.add(position, ref);
@@ -166,14 +175,13 @@ public final class History extends HistoryView {
   /** The last position before another that is posted under a term with any bit of a mask. */
   public @Nullable Position previous(long term, long mask, Position before) {
     boolean included =
-        before.clock() < Long.MAX_VALUE
-            && Position.live(before.clock(), partition).isBefore(before);
+        before.clock() < Long.MAX_VALUE && positionAt(before.clock()).isBefore(before);
     long clock = log.previous(term, mask, before.clock() + (included ? 1 : 0));
     var replayed = replays(term) == null ? null : replayPostings.previous(term, before, mask);
     if (clock == Store.NONE) {
       return replayed == null ? null : replayed.position();
     }
-    Position live = Position.live(clock, partition);
+    Position live = positionAt(clock);
     return replayed == null ? live : Position.max(live, replayed.position());
   }
 

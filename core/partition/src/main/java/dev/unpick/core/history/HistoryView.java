@@ -34,9 +34,11 @@ public abstract sealed class HistoryView permits History, CommittedHistory {
 
   final int partition;
   final StoreReader store;
+  final LivePositions positions;
   private final RevisionBlocks blocks;
 
-  HistoryView(int partition, StoreReader store, RevisionBlocks blocks) {
+  HistoryView(int partition, LivePositions positions, StoreReader store, RevisionBlocks blocks) {
+    this.positions = positions;
     this.partition = partition;
     this.store = store;
     this.blocks = blocks;
@@ -65,9 +67,14 @@ public abstract sealed class HistoryView permits History, CommittedHistory {
     return blocks;
   }
 
+  /** Where an action that runs live here at a clock value is. */
+  public final Position positionAt(long clock) {
+    return positions.at(clock);
+  }
+
   /** The action that ran live at a position, as first recorded. */
   public final @Nullable Action live(Position position) {
-    return position.isLive() && position.partition() == partition ? record(position.clock()) : null;
+    return position.equals(positionAt(position.clock())) ? record(position.clock()) : null;
   }
 
   public final @Nullable Revised get(Position position) {
@@ -110,14 +117,15 @@ public abstract sealed class HistoryView permits History, CommittedHistory {
 
   /** The first position after another that is posted under a term with any bit of a mask. */
   public final @Nullable Position next(long term, long mask, Position after) {
-    long clock = nextRecord(term, mask, after.clock() - (partition > after.partition() ? 1 : 0));
+    boolean included = after.isBefore(positionAt(after.clock()));
+    long clock = nextRecord(term, mask, after.clock() - (included ? 1 : 0));
     TimelineSearch<Long, Boolean> replays = replays(term);
     return earlier(clock, replays == null ? null : replays.next(term, after, mask));
   }
 
   /** Like {@link #next}, but including the position itself. */
   public final @Nullable Position ceiling(long term, long mask, Position from) {
-    boolean included = !Position.live(from.clock(), partition).isBefore(from);
+    boolean included = !positionAt(from.clock()).isBefore(from);
     long clock = nextRecord(term, mask, from.clock() - (included ? 1 : 0));
     TimelineSearch<Long, Boolean> replays = replays(term);
     return earlier(clock, replays == null ? null : replays.ceiling(term, from, mask));
@@ -125,7 +133,7 @@ public abstract sealed class HistoryView permits History, CommittedHistory {
 
   private @Nullable Position earlier(long clock, Timelines.@Nullable Item<Boolean> replayed) {
     return Position.earlier(
-        clock == Store.NONE ? null : Position.live(clock, partition),
+        clock == Store.NONE ? null : positionAt(clock),
         replayed == null ? null : replayed.position());
   }
 

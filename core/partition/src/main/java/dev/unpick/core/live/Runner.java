@@ -11,7 +11,6 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Reruns;
 import dev.unpick.core.recovery.SentCalls;
 import dev.unpick.core.repair.Repairs;
-import dev.unpick.model.Position;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Refusal;
@@ -135,7 +134,7 @@ public final class Runner {
       return new Refused(
           Problem.UNAVAILABLE, "Its handler is being checked for a cache. Try again");
     }
-    var position = Position.live(parts.clock().tick(now), parts.id());
+    var position = parts.history().positionAt(parts.clock().tick(now));
     var header =
         new Action(
             position,

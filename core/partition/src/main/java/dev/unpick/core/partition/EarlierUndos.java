@@ -1,7 +1,5 @@
 package dev.unpick.core.partition;
 
-import dev.unpick.model.history.Ruling;
-import java.util.function.Consumer;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
@@ -10,10 +8,12 @@ import dev.unpick.model.api.Question;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Reads a partition's revised actions once, for what earlier releases undid without asking.

@@ -210,7 +210,7 @@ final class Provenance {
     if (log.isEmpty()) {
       Store store = parts.staging().store();
       // A page must reach past the cursor, however large the action at the cursor is.
-      boolean passed = !after.isBefore(Position.live(after.clock(), parts.id()));
+      boolean passed = !after.isBefore(parts.history().positionAt(after.clock()));
       var liveQuota = Quota.page(RECORDS_AT_ONCE);
       List<Position> live =
           new Archive(store)

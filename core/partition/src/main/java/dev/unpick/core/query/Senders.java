@@ -52,7 +52,7 @@ final class Senders {
   /** Whether no action from here on is in the range. Positions can be any way ahead of times. */
   static boolean isPast(Parts parts, Position position, TimeRange range) {
     if (position.clock() - DRIFT_MICROS < range.untilMicros()
-        || !position.equals(Position.live(position.clock(), parts.id()))) {
+        || !position.equals(parts.history().positionAt(position.clock()))) {
       return false;
     }
     Revised found = parts.history().get(position);
@@ -119,7 +119,7 @@ final class Senders {
     Revised last =
         named == null
             ? null
-            : parts.history().get(Position.live(named.untilMicros() - 1, parts.id()));
+            : parts.history().get(parts.history().positionAt(named.untilMicros() - 1));
     if (last != null && isBy(last.action(), query.nameContains())) {
       principals.add(share(query.nameContains(), last.action(), 0));
     }

@@ -7,6 +7,7 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -187,7 +188,7 @@ public final class CallRecovery {
     if (search == null || page == null) {
       return;
     }
-    Set<Long> lost = Set.copyOf(answer.clocks());
+    Set<Position> lost = Set.copyOf(answer.callers());
     for (Action call : page.calls) {
       if (lost.contains(callerOf(call))) {
         var orphan = new ActionId(parts.id(), call.position());
@@ -222,8 +223,8 @@ public final class CallRecovery {
     return new Page(calls, reached >= last || !quota.isSpent() ? Search.ALL : reached);
   }
 
-  private static long callerOf(Action call) {
-    return ((Origin.Called) call.origin()).parent().clock();
+  private static Position callerOf(Action call) {
+    return ((Origin.Called) call.origin()).parent();
   }
 
   /** Hands over those of a page's calls that have not run here. */

@@ -145,6 +145,7 @@ public final class Recovery implements HistoryCheck.Listener {
     lineage.set(Math.max(resume, restore));
     // A restore also founds groups. If one that is empty has lost anything, a peer says so.
     if (!isResumed && tenures.lostBefore(now).startedEmpty()) {
+      beginLineage();
       return;
     }
     // A clock that was a little ahead has only counted, from where this one would go on.
@@ -186,6 +187,7 @@ public final class Recovery implements HistoryCheck.Listener {
   private void raise(HistoryLost found, long now) {
     long until = parts.clock().advance(now);
     parts.clock().advance(until + 1); // So that no later stamp passes for a part of this loss.
+    beginLineage();
     parts.loss().add(found.until(until), repairs.standing(), now);
     // A clock that is ahead only counts, so the lost time may look shorter than it was.
     parts.serials().skipLost(until - found.afterClock() + Clock.LEASE_MICROS);
@@ -198,6 +200,10 @@ public final class Recovery implements HistoryCheck.Listener {
     parts.post().dropHintsWhile(() -> parts.staging().committedBatch() < batch);
     repairs.wentBack();
     doubtUnfinished.accept(found, now);
+  }
+
+  private void beginLineage() {
+    parts.history().beginLineage(parts.clock().read(), tenures.own());
   }
 
   private void realign(int peer, HistoryLost loss) {

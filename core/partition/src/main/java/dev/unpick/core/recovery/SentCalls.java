@@ -67,10 +67,8 @@ public final class SentCalls {
   }
 
   public void serve(int callee, Frame.Callers callers) {
-    List<Long> lost =
-        callers.clocks().stream()
-            .filter(clock -> parts.history().live(Position.live(clock, parts.id())) == null)
-            .toList();
+    List<Position> lost =
+        callers.callers().stream().filter(caller -> parts.history().live(caller) == null).toList();
     parts.post().send(callee, new Frame.LostCallers(callers.page(), lost));
   }
 

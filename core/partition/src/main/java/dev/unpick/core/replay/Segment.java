@@ -43,7 +43,7 @@ public record Segment(
         .text(key)
         .position(status.first)
         .signed(status.last.clock() - status.first.clock())
-        .number(status.last.partition())
+        .number(status.last.issuer())
         .text(status.last.suffix())
         .optional(status.stageAt.equals(Position.END) ? null : status.stageAt, Encoder::position)
         .flag(status.counters)

@@ -2,6 +2,7 @@ package dev.unpick.core.link;
 
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +40,9 @@ public sealed interface Frame {
   record Relayed(RelayMessage message) implements Frame {}
 
   /** Asks which of some actions, by their clock values, the receiver has lost. */
-  record Callers(long page, List<Long> clocks) implements Frame {}
+  record Callers(long page, List<Position> callers) implements Frame {}
 
-  record LostCallers(long page, List<Long> clocks) implements Frame {}
+  record LostCallers(long page, List<Position> callers) implements Frame {}
 
   /** Asks for the calls again that the receiver's actions after a clock value made, and it lost. */
   record MissingCalls(long afterClock) implements Frame {}

@@ -1,0 +1,53 @@
+package dev.unpick.core.history;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Position;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Turns a partition's clock values into positions. A lost history may have used any later value, if
+ * its clock was wrong, so each loss begins a lineage whose positions no other has.
+ */
+final class LivePositions {
+  private record Lineage(long afterClock, int number) {}
+
+  private static final Codec<List<Lineage>> CODEC =
+      new Codec<>(
+          (out, all) -> out.list(all, (o, it) -> o.number(it.afterClock).number(it.number)),
+          in -> in.list(i -> new Lineage(i.number(), i.count())));
+
+  private final int partition;
+  private final Register<List<Lineage>> stored;
+
+  /** The same for any thread, oldest first. */
+  private volatile List<Lineage> lineages;
+
+  LivePositions(int partition, Staging staging) {
+    this.partition = partition;
+    stored = staging.register(Spaces.META, Tables.Meta.LINEAGES, CODEC, List.of());
+    lineages = stored.get();
+  }
+
+  Position at(long clock) {
+    List<Lineage> all = lineages;
+    for (int index = all.size() - 1; index >= 0; index--) {
+      if (clock > all.get(index).afterClock) {
+        return Position.live(clock, partition, all.get(index).number);
+      }
+    }
+    return Position.live(clock, partition);
+  }
+
+  /** Two histories that go on from one store cannot know of each other, so each draws a number. */
+  void beginLineage(long afterClock, long draw) {
+    var all = new ArrayList<>(lineages);
+    all.add(new Lineage(afterClock, 1 + Math.floorMod(draw, Position.LAST_LINEAGE)));
+    lineages = List.copyOf(all);
+    stored.set(lineages);
+  }
+}
