@@ -268,6 +268,7 @@ class RulesTest extends WithRules {
     shop.unpick.as("biller").call(Billing.BILL, new Billing.Bill("a", "a", 300));
     shop.requests = sync -> exposedUntil(sync, shop.unpick.now());
     RepairView repair = shop.revoke("bot");
+    assertThat(listed("items")).anyMatch(it -> it.contains("pence: wrong at times"));
     assertThat(listed("items")).anyMatch(it -> it.contains("biller invoking billing.bill"));
     shop.unpick.questions().forEach(shop.unpick::close);
     assertThat(
