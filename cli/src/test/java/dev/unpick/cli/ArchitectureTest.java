@@ -53,7 +53,7 @@ class ArchitectureTest {
           "oracle: sdk model",
           "examples: sdk",
           "node: sdk model core storage backup replication connectors client console",
-          "verify: sdk model core storage backup replication client oracle node",
+          "verify: sdk model core storage backup replication client oracle node postgres attach",
           "lab: sdk model core storage backup replication connectors client terminal testkit"
               + " examples node postgres attach oracle verify",
           "cli: sdk model backup client terminal node postgres attach verify");

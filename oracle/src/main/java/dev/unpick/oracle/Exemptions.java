@@ -4,7 +4,6 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
-import dev.unpick.model.attach.Attached;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
@@ -34,7 +33,6 @@ final class Exemptions {
   private final SpillMap unsettled;
 
   private final BloomFilter mayBeUnsettled;
-  private final boolean[] attached;
   private final Queue<Action> orphans = new ConcurrentLinkedQueue<>();
 
   Exemptions(Catalog catalog, Histories histories, Set<Long> unfinishedRepairs, Scratch scratch) {
@@ -45,8 +43,6 @@ final class Exemptions {
     mayBeUnsettled =
         new BloomFilter(
             unfinishedRepairs.isEmpty() ? 0 : histories.actionsEver(), scratch.tableBytes());
-    attached = new boolean[catalog.partitionCount() + 1];
-    catalog.services().forEach(it -> attached[it.firstPartition()] = Attached.is(it.service()));
   }
 
   void note(int partition, Revised entry) {
@@ -110,9 +106,6 @@ final class Exemptions {
   /** Why an action cannot be judged, or null if it can. */
   Oracle.@Nullable Exemption of(Subject subject) {
     Action action = subject.action();
-    if (attached[subject.partition()]) {
-      return Oracle.Exemption.ATTACHED;
-    }
     for (Revision revision : subject.recorded().revisions()) {
       if (revision.doubt() != null && revision.doubt().cause() == Doubt.Cause.CODE_UNKEPT) {
         return Oracle.Exemption.UNKEPT_CODE;

@@ -41,6 +41,11 @@ record Judgement(
     return new Judgement(run, null, false, false, true);
   }
 
+  /** With a question beside it, which leaves its results as they are. */
+  Judgement asking(Doubt.Cause why, boolean isKept) {
+    return new Judgement(run, why, isKept, wouldSucceed, executed);
+  }
+
   Judgement onHold() {
     return new Judgement(run, cause, kept, wouldSucceed, executed, basis, true, proven);
   }

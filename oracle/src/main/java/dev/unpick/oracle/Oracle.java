@@ -58,8 +58,6 @@ public final class Oracle {
     UNDER_REPAIR,
     /** Its code was never kept, and a later release's has stood in for it. */
     UNKEPT_CODE,
-    /** It is a transaction of an attached database, and has no handler to replay. */
-    ATTACHED,
     /**
      * It is in doubt, and the record allows it several results: it lacks which repairs were
      * withheld, or only the engine says that code or a write was missing.

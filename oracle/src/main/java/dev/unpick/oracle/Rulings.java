@@ -187,6 +187,10 @@ final class Rulings {
   private static boolean follows(Ruling.Revoke order, Action action) {
     Long cut = entry(order.cuts(), action);
     Long ordered = order.orderedMicros();
+    if (action.isReported()) {
+      // A database's transaction can be recorded long after it was made.
+      return ordered != null && action.wallMicros() >= ordered;
+    }
     return cut != null
         ? action.position().clock() > cut
         : ordered != null

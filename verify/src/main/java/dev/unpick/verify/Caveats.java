@@ -1,5 +1,7 @@
 package dev.unpick.verify;
 
+import dev.unpick.model.api.Question;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.oracle.Oracle;
 import dev.unpick.oracle.Report;
@@ -15,7 +17,8 @@ record Caveats(
     RevisionScan own,
     Report replay,
     long waitingCalls,
-    Set<Long> lostRepairs) {
+    Set<Long> lostRepairs,
+    List<DatabaseCheck> databases) {
   private static final List<String> ALWAYS_TRUSTED =
       List.of(
           "The stores hold the requests and the orders as they were given",
@@ -24,6 +27,12 @@ record Caveats(
           "Unpick's own code finds an amended item of a list that has both moved and changed",
           "Receivers did what they confirmed, and only once",
           "Unpick's own code decodes the stores, the orders and the effects' statuses");
+
+  private static final List<String> TRUSTED_OF_DATABASES =
+      List.of(
+          "An attached database's journal has its transactions, and the adapter reported them truly",
+          "Unpick's own code finds the rules that explain a transaction, and replays it",
+          "Undos were right in tables with no primary key, in tables that were converted or dropped since, and in numbers of over 100 digits");
 
   /** What could hide an error of this very repair. */
   List<String> gaps(boolean startIsSure, long replacedUnchecked, List<Report> replays) {
@@ -36,11 +45,7 @@ record Caveats(
       long counted = repair.partitions().stream().mapToLong(it -> it.tally().actionCount()).sum();
       add(gaps, counted - own.actionCount(), "Actions of this repair that have expired");
     }
-    if (!repair.untraced().isEmpty()) {
-      gaps.add(
-          "Work that read wrong values is not traced, beyond the rules, in "
-              + String.join(", ", repair.untraced()));
-    }
+    addGapsOfDatabases(gaps);
     add(gaps, own.withoutCode, "Actions whose code the nodes said was missing");
     add(
         gaps,
@@ -73,6 +78,29 @@ record Caveats(
     return gaps;
   }
 
+  private void addGapsOfDatabases(List<String> gaps) {
+    for (int partition : changedDatabases()) {
+      if (databases.stream().noneMatch(it -> it.partition() == partition)) {
+        String name = copy.catalog().ofPartition(partition).name();
+        gaps.add("The rows in the database %s. Give its URL with --db".formatted(name));
+      }
+    }
+    add(
+        gaps,
+        databases.stream().mapToLong(it -> it.result().repairedSince()).sum(),
+        "Rows of attached databases that were still being put right");
+    repair.openQuestions().stream()
+        .filter(it -> it.kind() == Question.Kind.UNSEEN_READERS)
+        .forEach(
+            it -> gaps.add("What else read %s. The question %s is open".formatted(it.subject(), it.id())));
+  }
+
+  private List<Integer> changedDatabases() {
+    return own.partitions.stream()
+        .filter(it -> Attached.is(copy.catalog().ofPartition(it).service()))
+        .toList();
+  }
+
   private String whyLeftOut() {
     var reasons = new ArrayList<String>();
     if (!copy.publishing().isEmpty()) {
@@ -90,7 +118,14 @@ record Caveats(
       trusted.add("Expired history left the right rows");
     }
     add(trusted, exempt(Oracle.Exemption.EXPIRED_SOURCE), "Actions that rest on expired history");
-    add(trusted, exempt(Oracle.Exemption.ATTACHED), "Transactions of attached databases");
+    if (copy.catalog().services().stream().anyMatch(it -> Attached.is(it.service()))) {
+      trusted.addAll(TRUSTED_OF_DATABASES);
+    }
+    if (!repair.untraced().isEmpty()) {
+      trusted.add(
+          "Nothing but the rules passed on the wrong values in "
+              + String.join(", ", repair.untraced()));
+    }
     add(
         trusted,
         exempt(Oracle.Exemption.UNKEPT_CODE),

@@ -23,6 +23,7 @@ public final class RepairVerifier {
   private final RepairView repair;
   private final ClusterCopy baseline;
   private final @Nullable RecordedLosses losses;
+  private List<DatabaseCheck> databases = List.of();
 
   /**
    * @param earlier a copy from before the repair, which is of use once history has expired
@@ -38,6 +39,12 @@ public final class RepairVerifier {
     }
     losses = copy.hasLostHistory() ? new RecordedLosses(copy) : null;
     baseline = earlier != null && canStartFrom(earlier) ? earlier : copy;
+  }
+
+  /** Takes what attached databases have shown against the same copy. */
+  public RepairVerifier withDatabases(List<DatabaseCheck> checked) {
+    databases = checked;
+    return this;
   }
 
   /** What was past repair in that copy has not changed since. */
@@ -111,13 +118,13 @@ public final class RepairVerifier {
       throw new VerifyException(
           "The replay differs, but a resume of the coordinator may have lost orders that it needs");
     }
-    var caveats = new Caveats(copy, repair, own, now, waiting.size(), leftOut);
+    var caveats = new Caveats(copy, repair, own, now, waiting.size(), leftOut, databases);
     List<String> gaps = caveats.gaps(startIsSure, unchecked, reports);
     Verification.Result ifClean =
         gaps.isEmpty() ? Verification.Result.VERIFIED : Verification.Result.INCOMPLETE;
     return new Verification(
         repair.id(),
-        isClean ? ifClean : Verification.Result.WRONG,
+        isClean && databaseFaults().isEmpty() ? ifClean : Verification.Result.WRONG,
         repair.orders(),
         copy.time().toString(),
         copy.firstClock() == 0
@@ -128,13 +135,32 @@ public final class RepairVerifier {
         copy.repairs().stream().filter(it -> it.doneMicros() != 0).count(),
         own.actions,
         own.effects,
-        checks,
+        withCheckOfDatabases(checks),
         gaps,
         caveats.trusted(),
-        Stream.concat(reports.stream().flatMap(it -> it.examples().stream()), own.examples.stream())
+        repair.untraced(),
+        Stream.concat(reports.stream().map(Report::examples), Stream.of(own.examples, databaseFaults()))
+.flatMap(List::stream)
             .map(it -> it.substring(0, Math.min(it.length(), EXAMPLE_CHARS)))
             .distinct()
             .toList());
+  }
+
+  private List<String> databaseFaults() {
+    return databases.stream().flatMap(it -> it.result().faults().stream()).toList();
+  }
+
+  private List<Verification.Check> withCheckOfDatabases(List<Verification.Check> others) {
+    var all = new ArrayList<>(others);
+    for (DatabaseCheck database : databases) {
+      String name = copy.catalog().ofPartition(database.partition()).name();
+      all.add(
+          new Verification.Check(
+              "database:" + name,
+              "The database %s holds the replay's rows".formatted(name),
+              database.result().faultCount()));
+    }
+    return all;
   }
 
   private static boolean differsOnlyInState(List<Verification.Check> checks) {

@@ -1,5 +1,6 @@
 package dev.unpick.verify;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.model.Json;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param folder has the cuts, and takes the scratch stores
  */
-record ReplayProcess(long repair, Path folder, CutFiles after, @Nullable CutFiles before) {
+record ReplayProcess(long repair, Path folder, CutFiles after, @Nullable CutFiles before, List<DatabaseCheck> databases) {
   private static final int HEAP_PER_REPLAY_BYTE = 2;
   private static final int MOST_SCRATCH_STORES = 8;
 
@@ -119,7 +120,7 @@ record ReplayProcess(long repair, Path folder, CutFiles after, @Nullable CutFile
                         DiskStore.open(
                             folder.resolve("scratch-" + number), LocalCut.storeOptions(count))));
     ThreadFactory metered = task -> Fuel.thread("verify", task);
-    var verifier = new RepairVerifier(cut.copy(), repair, earlier);
+    var verifier = new RepairVerifier(cut.copy(), repair, earlier).withDatabases(databases);
     Oracle oracle =
         verifier
             .oracle()

@@ -1,5 +1,7 @@
 package dev.unpick.verify;
 
+import java.util.TreeSet;
+import java.util.Set;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.EffectViews;
 import dev.unpick.core.outbox.Outbox;
@@ -34,6 +36,10 @@ final class RevisionScan {
   final Map<Status, Long> effects = new EnumMap<>(Status.class);
   final List<String> examples = new ArrayList<>();
   final LongAdder unsupportedEffects = new LongAdder();
+
+  /** Those in which it has revised an action. */
+  final Set<Integer> partitions = new TreeSet<>();
+
   long effectsWithoutStatus;
   long expiredEffects;
   long withoutCode;
@@ -64,7 +70,7 @@ final class RevisionScan {
               Run before = entry.action().run();
               for (Revision revision : entry.revisions()) {
                 if (revision.repair() == repair && id.position().clock() >= copy.firstClock()) {
-                  countAction(entry, revision);
+                  countAction(partition, entry, revision);
                   for (String name : changedEffects(before, revision.run())) {
                     var effect = new EffectId(id, name);
                     countEffect(effect, outbox.views().find(repair, effect));
@@ -116,7 +122,8 @@ final class RevisionScan {
     return changed.stream().map(Run.Effect::name).distinct().toList();
   }
 
-  private synchronized void countAction(Revised entry, Revision revision) {
+  private synchronized void countAction(int partition, Revised entry, Revision revision) {
+    partitions.add(partition);
     int resolving = entry.resolving(entry.revisions().indexOf(revision));
     actions.merge(entry.revisions().get(resolving).status(), 1L, Long::sum);
     withoutCode += revision.awaitsCode() ? 1 : 0;

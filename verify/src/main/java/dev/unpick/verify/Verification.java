@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param effects the outside effects that it changed, by their status
  * @param gaps why it is not wholly verified
  * @param trusted what was not checked, and that the checks rest on
+ * @param untraced the tables of attached databases whose readers are not known. Null in a report of release 0.6.0 or before
  * @param examples the first few errors
  */
 public record Verification(
@@ -35,6 +36,7 @@ public record Verification(
     List<Check> checks,
     List<String> gaps,
     List<String> trusted,
+    @Nullable List<String> untraced,
     List<String> examples) {
 
   /** The sum of it. */

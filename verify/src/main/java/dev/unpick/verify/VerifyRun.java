@@ -1,5 +1,6 @@
 package dev.unpick.verify;
 
+import java.util.function.Function;
 import dev.unpick.backup.Backup;
 import dev.unpick.backup.Cut;
 import dev.unpick.client.Operator;
@@ -34,6 +35,7 @@ public final class VerifyRun implements AutoCloseable {
   private final Path folder;
   private final boolean trustsJars;
   private final Consumer<String> progress;
+  private final List<Function<ClusterCopy, DatabaseCheck>> databases = new ArrayList<>();
   private final Thread cleaner;
 
   public VerifyRun(long repair, Path parent, boolean trustsJars, Consumer<String> progress)
@@ -50,6 +52,11 @@ public final class VerifyRun implements AutoCloseable {
               Folders.delete(own);
             });
     Runtime.getRuntime().addShutdownHook(cleaner);
+  }
+
+  /** Has an attached database compared with the copy. The jars never see its password. */
+  public void addDatabase(Function<ClusterCopy, DatabaseCheck> comparison) {
+    databases.add(comparison);
   }
 
   /**
@@ -149,11 +156,18 @@ public final class VerifyRun implements AutoCloseable {
   private Outcome judge(
       CutFiles cut, @Nullable CutFiles before, List<String> readable, String source)
       throws IOException {
+    var checked = new ArrayList<DatabaseCheck>();
+    for (var comparison : databases) {
+      progress.accept("Comparing a database's rows");
+      try (LocalCut open = LocalCut.withoutCode(cut)) {
+        checked.add(comparison.apply(open.copy()));
+      }
+    }
     progress.accept("Replaying history");
     return new Outcome(
         LayoutRecord.readFrom(cut.files()).cluster(),
         source,
-        new ReplayProcess(repair, folder, cut, before)
+        new ReplayProcess(repair, folder, cut, before, checked)
             .run(new ConfinedJvm(trustsJars, readable), progress));
   }
 

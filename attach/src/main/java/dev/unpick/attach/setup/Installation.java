@@ -125,6 +125,14 @@ public record Installation(
     return owner != null && owner != UNNAMED;
   }
 
+  public void requireCurrentFormat() {
+    if (format < Journal.FORMAT) {
+      throw new CommandFailure(
+          "An earlier release installed this journal. `unpick attach run` or `unpick attach"
+              + " install` brings it up to date");
+    }
+  }
+
   /**
    * Throws unless a cluster's adapters and commands may change it. An owner with no name is known
    * by having all of the database's blocks.

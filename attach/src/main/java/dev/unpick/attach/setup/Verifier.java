@@ -34,8 +34,13 @@ public final class Verifier {
   /** A larger journal is read several times, each for a share of its rows. */
   private static final long BYTES_PER_PASS = 16 << 20;
 
-  /** The faults are the first of them. */
-  public record Result(long transactions, long rows, long faultCount, List<String> faults)
+  /**
+   * The faults are the first of them.
+   *
+   * @param repairedSince the rows that differed from Unpick's cells, and that an undo changed later
+   */
+  public record Result(
+      long transactions, long rows, long faultCount, List<String> faults, long repairedSince)
       implements TerminalCommand.Judged {
     @Override
     public int exitCode() {
@@ -52,6 +57,12 @@ public final class Verifier {
   /** In tables with no primary key, the fewest copies of each row that there can be. */
   private final Map<RowName, Integer> copies = new HashMap<>();
 
+  private final @Nullable CellComparison cells;
+
+  /** How rows differed from the cells. */
+  private final Map<RowName, String> differences = new HashMap<>();
+
+  private long repairedSince;
   private final List<String> faults = new ArrayList<>();
   private long faultCount;
   private long transactions;
@@ -59,19 +70,25 @@ public final class Verifier {
   private long passes;
   private long pass;
 
-  private Verifier(Sql sql) {
+  private Verifier(Sql sql, @Nullable CellComparison cells) {
     this.sql = sql;
+    this.cells = cells;
   }
 
   public static Result verify(Sql sql) throws SQLException {
+    return verify(sql, null);
+  }
+
+  /** It also compares the journal with Unpick's cells, as of their moment. */
+  public static Result verify(Sql sql, @Nullable CellComparison cells) throws SQLException {
     sql.connection().setAutoCommit(false);
     sql.run("set transaction isolation level repeatable read, read only");
     Sessions.pinText(sql);
-    var verifier = new Verifier(sql);
+    var verifier = new Verifier(sql, cells);
     verifier.run();
     sql.connection().rollback();
     sql.connection().setAutoCommit(true);
-    return new Result(verifier.transactions, verifier.rows, verifier.faultCount, verifier.faults);
+    return new Result(verifier.transactions, verifier.rows, verifier.faultCount, verifier.faults, verifier.repairedSince);
   }
 
   private void run() throws SQLException {
@@ -89,16 +106,30 @@ public final class Verifier {
     passes = 1 + sql.number("select pg_table_size('unpick.journal')") / BYTES_PER_PASS;
     for (pass = 0; pass < passes; pass++) {
       var journal = new Journal(sql, new Layouts(sql));
-      journal.scan(0, Long.MAX_VALUE, null, this::take);
+      long moment = cells == null ? 0 : cells.number();
+      journal.scan(0, moment, null, this::take);
+      compareWithCells(journal.layouts());
+      journal.scan(moment + 1, Long.MAX_VALUE, null, this::take);
       InboxReader.peek(sql, journal.layouts(), journal.last(), this::take);
       rows += latest.size();
       for (long rel :
           latest.values().stream().map(edit -> edit.layout().rel()).distinct().toList()) {
         compare(requireNonNull(journal.layouts().current(rel)));
       }
+      differences.clear();
       latest.clear();
       copies.clear();
     }
+  }
+
+  private void compareWithCells(Layouts layouts) {
+    latest.forEach(
+        (row, left) -> {
+          Layout now = requireNonNull(layouts.current(left.layout.rel()));
+          if (cells != null && now.hasKey() && now.generation() == row.table()) {
+            differences.compute(row, (_, _) -> cells.difference(row, left.after, left.layout, now));
+          }
+        });
   }
 
   private void take(Commit commit) {
@@ -115,6 +146,7 @@ public final class Verifier {
       if (Math.floorMod(Hashes.of(row.table(), row.key()), passes) != pass) {
         continue;
       }
+      repairedSince += commit.isUndo() && differences.remove(row) != null ? 1 : 0;
       Left earlier =
           latest.put(
               row, new Left(edit.layout(), edit.after() == null ? null : edit.after().abridged()));
@@ -142,6 +174,12 @@ public final class Verifier {
           () ->
               sql.forEach(
                   ROWS_PER_FETCH, query, row -> meet(table, table.parse(row.getString(1)))));
+      differences.forEach(
+          (row, difference) -> {
+            if (row.table() == table.generation()) {
+              fault(difference);
+            }
+          });
       latest.forEach(
           (row, edit) -> {
             boolean expected =

@@ -60,7 +60,7 @@ public final class AttachCommand {
     @Mixin private Coverage coverage;
 
     @Override
-    protected Checked run(Terminal terminal) throws InterruptedException {
+    protected Checked run(Terminal terminal) {
       return database.run(
           sql -> new Checked(coverage.survey(sql, terminal), coverage.shares(sql, terminal)));
     }
@@ -87,7 +87,7 @@ public final class AttachCommand {
     private boolean takeOver;
 
     @Override
-    protected Object run(Terminal terminal) throws InterruptedException {
+    protected Object run(Terminal terminal) {
       if (!print) {
         return database.run(
             sql -> {
@@ -152,15 +152,11 @@ public final class AttachCommand {
     @Mixin private DatabaseOption database;
 
     @Override
-    protected Verifier.Result run(Terminal terminal) throws InterruptedException {
+    protected Verifier.Result run(Terminal terminal) {
       Verifier.Result result =
           database.run(
               sql -> {
-                if (Installation.require(sql, service).format() < Journal.FORMAT) {
-                  throw new CommandFailure(
-                      "An earlier release installed this journal. `unpick attach run` or `unpick"
-                          + " attach install` brings it up to date");
-                }
+                Installation.require(sql, service).requireCurrentFormat();
                 return Verifier.verify(sql);
               });
       result.faults().forEach(terminal::say);
@@ -195,7 +191,7 @@ public final class AttachCommand {
     }
 
     @Override
-    protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
+    protected Object run(Terminal terminal, Connection connection) {
       if (target.url != null) {
         DatabaseOption.run(
             target.url,

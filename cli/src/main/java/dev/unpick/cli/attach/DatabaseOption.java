@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 
 /** Names the database. */
 @SuppressWarnings("NullAway.Init") // Picocli sets what is required.
-final class DatabaseOption {
+public final class DatabaseOption {
   static final String URL =
       "Like jdbc:postgresql://host/database?user=name, as the tables' owner. Put the password in"
           + " $PGPASSWORD or ~/.pgpass.";
@@ -17,7 +17,8 @@ final class DatabaseOption {
   @Option(names = "--db", required = true, paramLabel = "URL", description = URL)
   private String url;
 
-  interface Task<T> {
+  /** What to do on one connection. */
+  public interface Task<T> {
     T run(Sql sql) throws SQLException, InterruptedException;
   }
 
@@ -29,11 +30,11 @@ final class DatabaseOption {
     return new Postgres("attach", url, System.getenv("PGPASSWORD"));
   }
 
-  <T> T run(Task<T> task) throws InterruptedException {
+  <T> T run(Task<T> task) {
     return run(url, task);
   }
 
-  static <T> T run(String url, Task<T> task) throws InterruptedException {
+  public static <T> T run(String url, Task<T> task) {
     try (Postgres database = open(url)) {
       database.requireOwnSessions();
       try (var connection = database.connect()) {
@@ -41,6 +42,9 @@ final class DatabaseOption {
       }
     } catch (SQLException e) {
       throw new CommandFailure("PostgreSQL: " + e.getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CommandFailure("Interrupted", e);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.cli.repair;
 
+import java.util.Objects;
 import dev.unpick.model.history.Status;
 import dev.unpick.terminal.TextTable;
 import dev.unpick.terminal.Words;
@@ -28,7 +29,7 @@ final class VerificationText {
                 found.repair(),
                 report.cluster(),
                 switch (found.result()) {
-                  case VERIFIED -> "is VERIFIED";
+                  case VERIFIED -> "is VERIFIED" + butForReaders(found);
                   case INCOMPLETE -> "shows no error, but its verification is INCOMPLETE";
                   case WRONG -> "FAILS verification";
                 },
@@ -42,6 +43,11 @@ final class VerificationText {
         + section("The first errors", found.examples())
         + section("Not checked", found.gaps())
         + section("Taken on trust", found.trusted());
+  }
+
+  private static String butForReaders(Verification found) {
+    List<String> tables = Objects.requireNonNullElse(found.untraced(), List.of());
+    return tables.isEmpty() ? "" : ", but for what else read " + String.join(", ", tables);
   }
 
   private static String counts(Map<Status, Long> byStatus) {

@@ -1,5 +1,9 @@
 package dev.unpick.cli.repair;
 
+import dev.unpick.attach.setup.Installation;
+import dev.unpick.verify.DatabaseCheck;
+import dev.unpick.cli.attach.DatabaseOption;
+import java.util.ArrayList;
 import dev.unpick.backup.Backup;
 import dev.unpick.cli.Unpick;
 import dev.unpick.cli.access.ConnectedCommand;
@@ -65,6 +69,12 @@ public final class VerifyCommand extends ConnectedCommand {
       paramLabel = "NAME",
       description = "With --from, which of those that `backup list` shows.")
   private @Nullable String incarnation;
+
+  @Option(
+      names = "--db",
+      paramLabel = "URL",
+      description = "Compare the rows of this attached database, as `attach` names it. Repeatable.")
+  private List<String> databases = new ArrayList<>();
 
   @Option(
       names = "--out",
@@ -174,6 +184,10 @@ public final class VerifyCommand extends ConnectedCommand {
   private VerifyRun.Outcome outcome(long id, Terminal terminal, @Nullable Connection connection)
       throws IOException {
     try (var run = new VerifyRun(id, folder, unconfined, terminal::progress)) {
+      for (String url : databases) {
+        DatabaseOption.run(url, Installation::find); // A mistake must not wait for the copy.
+        run.addDatabase(copy -> DatabaseOption.run(url, sql -> DatabaseCheck.of(copy, sql)));
+      }
       if (connection != null) {
         List<Path> keys = List.of(ownKey(), Objects.requireNonNullElse(keyFile, ownKey()));
         return run.ofCluster(cluster(), connection.client(), connection.token(), reason, keys);

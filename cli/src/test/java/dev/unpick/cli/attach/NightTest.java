@@ -1,5 +1,9 @@
 package dev.unpick.cli.attach;
 
+import java.util.stream.Stream;
+import dev.unpick.verify.Verification;
+import dev.unpick.verify.DatabaseCheck;
+import dev.unpick.verify.ClusterCopy;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -19,7 +23,6 @@ import dev.unpick.testkit.Group;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -92,6 +95,10 @@ class NightTest extends WithRules {
     assertThat(corrections.values()).containsOnly(1L);
     wronglyPaid.entrySet().removeAll(paid().entrySet());
     assertThat(corrections.keySet()).containsAll(wronglyPaid.keySet());
+    shop.unpick.questions().forEach(shop.unpick::close);
+    ClusterCopy copy = shop.copy();
+    assertThat(Shop.verify(copy, plan.id(), List.of(DatabaseCheck.of(copy, shop.own()))).result())
+        .isEqualTo(Verification.Result.VERIFIED);
 
     shop.order(new Control.Reinstate(shop.unpick.author(), Night.AGENT, true));
     keepAll();
@@ -119,6 +126,7 @@ class NightTest extends WithRules {
     // planned.
     for (RepairView repair : shop.unpick.repairs()) {
       if (repair.state() == RepairView.State.NEEDS_APPROVAL) {
+        assertThat(repair.hasCausedTooMuch()).isTrue();
         shop.unpick.apply(repair);
       }
     }
@@ -178,16 +186,19 @@ class NightTest extends WithRules {
     Map<String, List<String>> judge = judge(Set.of(Night.AGENT));
     var wrong = new TreeSet<String>();
     for (String table : List.of("orders", "lines", "bills")) {
-      var rows = new HashSet<>(shop.rows(table));
-      rows.removeAll(judge.getOrDefault(table, List.of()));
-      rows.forEach(row -> wrong.add(row.split("[(,]", -1)[1]));
+      var held = Set.copyOf(shop.rows(table));
+      var right = Set.copyOf(judge.getOrDefault(table, List.of()));
+      Stream.concat(held.stream(), right.stream())
+          .filter(row -> held.contains(row) != right.contains(row))
+          .forEach(row -> wrong.add(row.split("[(,]", -1)[1]));
     }
     assertThat(wrong)
         .allSatisfy(
             order -> assertThat(named).containsPattern("No rule explains .* of " + order + "\\b"))
         .hasSizeLessThan(ORDERS);
     assertThat(shop.rows("items")).isEqualTo(judge.get("items"));
-    assertThat(shop.faults()).isEmpty();
+    keepAll();
+    assertBilled(Map.of("bills", shop.rows("bills")));
   }
 
   private static boolean compete(Sql pool, Queue<Request> waiting, Map<Long, Request> byXid)
@@ -247,6 +258,10 @@ class NightTest extends WithRules {
     for (String table : ShopSql.TABLES) {
       assertThat(shop.rows(table)).as(table).isEqualTo(judge.get(table));
     }
+    assertBilled(judge);
+  }
+
+  private void assertBilled(Map<String, List<String>> judge) {
     for (String[] bill : bills(judge)) {
       assertThat(shop.unpick.get(Billing.TOTAL, bill[2] + "/" + bill[3])).hasToString(bill[4]);
     }

@@ -1,5 +1,6 @@
 package dev.unpick.cli.attach;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.cli.mirror.TestPostgres;
@@ -49,10 +50,15 @@ abstract class OnPostgres {
     assertThat(new CommandLine(new AttachCommand.Install()).execute(arguments)).isZero();
   }
 
+  /** Whatever a test has done, the oracle must agree with the engine. */
   @AfterEach
   void closeShop() throws SQLException {
     if (shop != null) {
       shop.close();
+      shop.unpick.repairs().stream()
+          .filter(it -> it.doneMicros() != 0)
+          .limit(1)
+          .forEach(it -> assertThat(Shop.verify(shop.copy(), it.id(), List.of()).examples()).isEmpty());
     }
   }
 }

@@ -1,5 +1,12 @@
 package dev.unpick.cli.attach;
 
+import dev.unpick.verify.Verification;
+import dev.unpick.verify.DatabaseCheck;
+import dev.unpick.verify.RepairVerifier;
+import dev.unpick.verify.ClusterCopy;
+import dev.unpick.model.store.MemoryStore;
+import dev.unpick.testkit.Group;
+import dev.unpick.model.store.Store;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -247,6 +254,21 @@ final class Shop implements AutoCloseable {
 
   List<String> faults() throws SQLException {
     return Verifier.verify(own()).faults();
+  }
+
+  ClusterCopy copy() {
+    var stores = new ArrayList<Store>();
+    for (Group group : unpick.cluster().groups()) {
+      var store = new MemoryStore();
+      group.log().forEach(store::apply);
+      stores.add(store);
+    }
+    return new ClusterCopy(unpick.now(), unpick.cluster().catalog(), stores);
+  }
+
+  static Verification verify(ClusterCopy copy, long repair, List<DatabaseCheck> databases) {
+    var verifier = new RepairVerifier(copy, repair, null).withDatabases(databases);
+    return verifier.verify(verifier.oracle());
   }
 
   @Override

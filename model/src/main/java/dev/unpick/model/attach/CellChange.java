@@ -74,7 +74,7 @@ public record CellChange(
     return text + (isDigest ? DIGEST : MARK);
   }
 
-  static boolean isDigest(@Nullable String value) {
+  public static boolean isDigest(@Nullable String value) {
     return value != null && value.endsWith(DIGEST);
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.core.live;
 
+import dev.unpick.model.store.Store;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -141,6 +142,13 @@ public final class Reported {
     aftermath = new Aftermath(parts);
     steps = new StepQueue(outbox);
     lag = new Lag(parts.staging());
+  }
+
+  /** The last transaction that a store has of a journal. Null if it records another, or none. */
+  public static Sync.@Nullable Mark lastOf(long journal, Store store) {
+    byte[] held = store.get(Spaces.ATTACHED, new byte[] {Tables.Attached.REPORTED});
+    Progress at = held == null ? null : Codec.json(Progress.class).decode(held);
+    return at == null || at.journal != journal ? null : new Sync.Mark(at.number, at.micros);
   }
 
   public void dispatch(Attempt attempt) {
