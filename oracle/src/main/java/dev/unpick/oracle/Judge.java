@@ -1,5 +1,7 @@
 package dev.unpick.oracle;
 
+import dev.unpick.model.attach.Objection;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Doubt.Cause;
 import dev.unpick.model.history.Ruling;
 import java.util.HashSet;
@@ -44,6 +46,11 @@ final class Judge {
             && !right.run().changesNothing()
             && !orders.isReplaced()
             && rulings.mayHaveSlipped(subject.action());
+    if (!mayHaveSlipped && subject.action().isReported()) {
+      // The question about a database's transaction is its handler's answer.
+      Doubt objection = Objection.doubt(subject.action(), right.run(), orders::keeps);
+      return objection == null ? right : right.asking(objection.cause(), objection.kept());
+    }
     Ruling.Verdict asking = orders.asking();
     Cause cause = mayHaveSlipped ? Cause.MAYBE_SLIPPED : null;
     long question = subject.id().position().hash();
@@ -51,10 +58,7 @@ final class Judge {
       cause = asking.cause();
       question = asking.question();
     }
-    return cause == null
-        ? right
-        : new Judgement(
-            right.run(), cause, orders.keeps(question), right.wouldSucceed(), right.executed());
+    return cause == null ? right : right.asking(cause, orders.keeps(question));
   }
 
   private Judgement weigh(Subject subject) {

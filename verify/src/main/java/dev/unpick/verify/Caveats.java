@@ -1,8 +1,8 @@
 package dev.unpick.verify;
 
 import dev.unpick.model.api.Question;
-import dev.unpick.model.attach.Attached;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.oracle.Oracle;
 import dev.unpick.oracle.Report;
 import java.util.ArrayList;
@@ -30,9 +30,11 @@ record Caveats(
 
   private static final List<String> TRUSTED_OF_DATABASES =
       List.of(
-          "An attached database's journal has its transactions, and the adapter reported them truly",
+          "An attached database's journal has its transactions, and the adapter reported them"
+              + " truly",
           "Unpick's own code finds the rules that explain a transaction, and replays it",
-          "Undos were right in tables with no primary key, in tables that were converted or dropped since, and in numbers of over 100 digits");
+          "Undos were right in tables with no primary key, in tables that were converted or dropped"
+              + " since, and in numbers of over 100 digits");
 
   /** What could hide an error of this very repair. */
   List<String> gaps(boolean startIsSure, long replacedUnchecked, List<Report> replays) {
@@ -92,7 +94,9 @@ record Caveats(
     repair.openQuestions().stream()
         .filter(it -> it.kind() == Question.Kind.UNSEEN_READERS)
         .forEach(
-            it -> gaps.add("What else read %s. The question %s is open".formatted(it.subject(), it.id())));
+            it ->
+                gaps.add(
+                    "What else read %s. The question %s is open".formatted(it.subject(), it.id())));
   }
 
   private List<Integer> changedDatabases() {

@@ -1,16 +1,15 @@
 package dev.unpick.verify;
 
-import dev.unpick.model.codec.Codec;
-import dev.unpick.model.Cells;
-import dev.unpick.model.RowRef;
 import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Layouts;
 import dev.unpick.attach.setup.CellComparison;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Verifier;
 import dev.unpick.core.live.Reported;
+import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
 import dev.unpick.model.attach.Sync;
-
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;

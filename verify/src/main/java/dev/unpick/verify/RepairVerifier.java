@@ -139,8 +139,9 @@ public final class RepairVerifier {
         gaps,
         caveats.trusted(),
         repair.untraced(),
-        Stream.concat(reports.stream().map(Report::examples), Stream.of(own.examples, databaseFaults()))
-.flatMap(List::stream)
+        Stream.concat(
+                reports.stream().map(Report::examples), Stream.of(own.examples, databaseFaults()))
+            .flatMap(List::stream)
             .map(it -> it.substring(0, Math.min(it.length(), EXAMPLE_CHARS)))
             .distinct()
             .toList());

@@ -1,6 +1,5 @@
 package dev.unpick.verify;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.model.Json;
@@ -18,6 +17,7 @@ import java.io.OutputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -33,7 +33,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param folder has the cuts, and takes the scratch stores
  */
-record ReplayProcess(long repair, Path folder, CutFiles after, @Nullable CutFiles before, List<DatabaseCheck> databases) {
+record ReplayProcess(
+    long repair,
+    Path folder,
+    CutFiles after,
+    @Nullable CutFiles before,
+    List<DatabaseCheck> databases) {
   private static final int HEAP_PER_REPLAY_BYTE = 2;
   private static final int MOST_SCRATCH_STORES = 8;
 

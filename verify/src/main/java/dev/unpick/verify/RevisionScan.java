@@ -1,7 +1,5 @@
 package dev.unpick.verify;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.EffectViews;
 import dev.unpick.core.outbox.Outbox;
@@ -20,6 +18,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

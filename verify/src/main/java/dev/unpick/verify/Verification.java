@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param effects the outside effects that it changed, by their status
  * @param gaps why it is not wholly verified
  * @param trusted what was not checked, and that the checks rest on
- * @param untraced the tables of attached databases whose readers are not known. Null in a report of release 0.6.0 or before
+ * @param untraced the tables of attached databases whose readers are not known. Null in a report of
+ *     release 0.6.0 or before
  * @param examples the first few errors
  */
 public record Verification(

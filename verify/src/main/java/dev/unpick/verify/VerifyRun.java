@@ -1,6 +1,5 @@
 package dev.unpick.verify;
 
-import java.util.function.Function;
 import dev.unpick.backup.Backup;
 import dev.unpick.backup.Cut;
 import dev.unpick.client.Operator;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

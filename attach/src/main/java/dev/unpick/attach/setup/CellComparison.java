@@ -1,9 +1,9 @@
 package dev.unpick.attach.setup;
 
-import dev.unpick.model.Cells;
-import dev.unpick.model.RowRef;
 import dev.unpick.attach.journal.Image;
 import dev.unpick.attach.journal.Layout;
+import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.attach.RowName;
@@ -37,7 +37,8 @@ public record CellComparison(long number, Function<RowRef, Cells> pages) {
         String right =
             CellTable.valueOf(page, new Shape.Column(slot, column.name(), now.firstScale(column)));
         // Nothing can be added to the digest of a long number.
-if (!CellChange.areSame(held, right) && !(column.scale() != null && CellChange.isDigest(right))) {
+        if (!CellChange.areSame(held, right)
+            && !(column.scale() != null && CellChange.isDigest(right))) {
           return "%s %s has %s = %s, and should have %s"
               .formatted(
                   now.name(),

@@ -88,7 +88,12 @@ public final class Verifier {
     verifier.run();
     sql.connection().rollback();
     sql.connection().setAutoCommit(true);
-    return new Result(verifier.transactions, verifier.rows, verifier.faultCount, verifier.faults, verifier.repairedSince);
+    return new Result(
+        verifier.transactions,
+        verifier.rows,
+        verifier.faultCount,
+        verifier.faults,
+        verifier.repairedSince);
   }
 
   private void run() throws SQLException {

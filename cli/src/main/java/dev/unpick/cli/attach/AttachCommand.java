@@ -16,7 +16,6 @@ import dev.unpick.model.attach.Sending;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.terminal.ChangeText;
-import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import dev.unpick.terminal.Words;

@@ -1,6 +1,5 @@
 package dev.unpick.cli.repair;
 
-import java.util.Objects;
 import dev.unpick.model.history.Status;
 import dev.unpick.terminal.TextTable;
 import dev.unpick.terminal.Words;
@@ -8,6 +7,7 @@ import dev.unpick.verify.SignedReport;
 import dev.unpick.verify.Verification;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 
 /** A verification's report, for people. */

@@ -1,9 +1,5 @@
 package dev.unpick.cli.attach;
 
-import java.util.stream.Stream;
-import dev.unpick.verify.Verification;
-import dev.unpick.verify.DatabaseCheck;
-import dev.unpick.verify.ClusterCopy;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -20,6 +16,9 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.postgres.Sql;
 import dev.unpick.testkit.Group;
+import dev.unpick.verify.ClusterCopy;
+import dev.unpick.verify.DatabaseCheck;
+import dev.unpick.verify.Verification;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -36,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,12 +1,12 @@
 package dev.unpick.cli.attach;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.cli.mirror.TestPostgres;
 import dev.unpick.postgres.Sql;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -58,7 +58,8 @@ abstract class OnPostgres {
       shop.unpick.repairs().stream()
           .filter(it -> it.doneMicros() != 0)
           .limit(1)
-          .forEach(it -> assertThat(Shop.verify(shop.copy(), it.id(), List.of()).examples()).isEmpty());
+          .forEach(
+              it -> assertThat(Shop.verify(shop.copy(), it.id(), List.of()).examples()).isEmpty());
     }
   }
 }

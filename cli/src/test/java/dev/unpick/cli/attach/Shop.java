@@ -1,12 +1,5 @@
 package dev.unpick.cli.attach;
 
-import dev.unpick.verify.Verification;
-import dev.unpick.verify.DatabaseCheck;
-import dev.unpick.verify.RepairVerifier;
-import dev.unpick.verify.ClusterCopy;
-import dev.unpick.model.store.MemoryStore;
-import dev.unpick.testkit.Group;
-import dev.unpick.model.store.Store;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +25,8 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
+import dev.unpick.model.store.MemoryStore;
+import dev.unpick.model.store.Store;
 import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
@@ -43,7 +38,12 @@ import dev.unpick.postgres.Sql;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.verify.ClusterCopy;
+import dev.unpick.verify.DatabaseCheck;
+import dev.unpick.verify.RepairVerifier;
+import dev.unpick.verify.Verification;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;

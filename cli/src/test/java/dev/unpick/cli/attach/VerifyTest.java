@@ -79,7 +79,8 @@ class VerifyTest extends WithRules {
     shop.admin.script(
         """
         update pg_trigger set tgenabled = 'D' where tgrelid = 'bills'::regclass;
-        update pg_class set relhastriggers = true where oid = 'bills'::regclass""");
+        update pg_class set relhastriggers = true where oid = 'bills'::regclass\
+        """);
     shop.connect("test").script("update bills set pence = 1");
     assertThat(verify(shop.copy()).examples()).contains("bills a is not as the journal left it");
   }

@@ -1,6 +1,5 @@
 package dev.unpick.core.live;
 
-import dev.unpick.model.store.Store;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -50,6 +49,7 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.CommitTime;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.sdk.Handler;
