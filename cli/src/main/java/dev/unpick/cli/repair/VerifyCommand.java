@@ -1,6 +1,5 @@
 package dev.unpick.cli.repair;
 
-import dev.unpick.attach.setup.Installation;
 import dev.unpick.backup.Backup;
 import dev.unpick.cli.Unpick;
 import dev.unpick.cli.access.ConnectedCommand;
@@ -185,7 +184,7 @@ public final class VerifyCommand extends ConnectedCommand {
       throws IOException {
     try (var run = new VerifyRun(id, folder, unconfined, terminal::progress)) {
       for (String url : databases) {
-        DatabaseOption.run(url, Installation::find); // A mistake must not wait for the copy.
+        DatabaseOption.run(url, _ -> true); // A wrong URL must not wait for the copy.
         run.addDatabase(copy -> DatabaseOption.run(url, sql -> DatabaseCheck.of(copy, sql)));
       }
       if (connection != null) {
