@@ -391,6 +391,7 @@ class ApiTest {
 
     assertThat(shop.send(shop.token("prometheus", Role.AUDITOR), "GET", "/metrics", "").body())
         .containsPattern("unpick_write_duration_seconds_count [1-9]")
+        .containsPattern("(?s)(unpick_write_stage_seconds_count\\S+ [1-9].*){4}")
         .containsPattern("unpick_refusals_total\\{problem=\"bad-request\"} [1-9]")
         .contains("unpick_replica_leader{group=\"shop/1\"} 1.0");
   }

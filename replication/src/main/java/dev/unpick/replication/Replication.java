@@ -3,6 +3,7 @@ package dev.unpick.replication;
 import dev.unpick.replication.disk.SharedLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 
 /** One node's replicas of any number of replicated logs. Any thread may call it. */
 public interface Replication extends AutoCloseable {
@@ -21,6 +22,12 @@ public interface Replication extends AutoCloseable {
    * Call it while every replica of this node is open. See {@link SharedLog#discardIfUnreadable}.
    */
   void tidy() throws IOException;
+
+  /**
+   * How long the quickest small write of any log has taken since the last call, if there was one. A
+   * busy machine makes some writes slow, but only a slow disk makes them all so.
+   */
+  OptionalLong takeQuickestWriteNanos();
 
   /** Closes the logs that are still open. */
   @Override

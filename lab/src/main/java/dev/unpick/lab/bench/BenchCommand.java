@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       Wide.class,
       PeakSeason.class,
       Heal.class,
+      Zone.class,
       BackupScenario.class,
       Noisy.class,
       DayOfKeys.class,

@@ -56,9 +56,16 @@ final class Failover extends Scenario {
    * @param slowestMs of any write to any partition, from when it was due
    * @param readyS from starting the process until it reports itself ready
    * @param caughtUpS until it has also applied what the leader had by then
+   * @param cpuS what the new process has used by then
    */
   @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
-  record Outage(long gapMs, long returnGapMs, double slowestMs, double readyS, double caughtUpS) {}
+  record Outage(
+      long gapMs,
+      long returnGapMs,
+      double slowestMs,
+      double readyS,
+      double caughtUpS,
+      double cpuS) {}
 
   @JsonIgnoreProperties(ignoreUnknown = true)
   record Replicas(List<ReplicaStatus> replicas) {}
@@ -120,10 +127,10 @@ final class Failover extends Scenario {
     void run(Figures figures) {
       long storeBytes = bytesIn(folderOf(group.nodeNames().getFirst()).resolve("raft/snapshots"));
       figures.put("replica_bytes", storeBytes);
-      pause(SETTLING);
+      LoadGenerator.park(SETTLING);
       var _ = silences.takeLongestMillis(group.number());
       long start = Span.nowMicros();
-      pause(SETTLING.multipliedBy(2));
+      LoadGenerator.park(SETTLING.multipliedBy(2));
       figures.put("undisturbed_gap_ms", silences.takeLongestMillis(group.number()));
       figures.put("live_p99_ms_before", live.latencies().percentileMillis(Span.since(start), 99));
       var kills = new ArrayList<Outage>();
@@ -135,6 +142,7 @@ final class Failover extends Scenario {
       figures.put("kills", kills).put("planned_restarts", stops);
       figures.put("kill_gap_ms", longestGap(kills)).put("planned_gap_ms", longestGap(stops));
       figures.put("restart_s", kills.stream().mapToDouble(Outage::readyS).max().orElse(0));
+      figures.put("restart_cpu_s", kills.stream().mapToDouble(Outage::cpuS).max().orElse(0));
       if (refill) {
         refill(storeBytes, figures);
       }
@@ -154,16 +162,18 @@ final class Failover extends Scenario {
       double ready = Span.since(started).seconds();
       awaitCaughtUp(node);
       double caughtUp = Span.since(started).seconds();
+      Duration cpu = node.process().flatMap(it -> it.info().totalCpuDuration()).orElseThrow();
       long gap = silences.takeLongestMillis(group.number());
       await(() -> statusOf(node).state() == ReplicaStatus.State.LEADER);
-      pause(SETTLING);
+      LoadGenerator.park(SETTLING);
       var outage =
           new Outage(
               gap,
               silences.takeLongestMillis(group.number()),
               live.latencies().percentileMillis(Span.since(ended), 100),
               ready,
-              caughtUp);
+              caughtUp,
+              cpu.toMillis() / 1000.0);
       terminal.say(how + ": " + outage);
       return outage;
     }
@@ -225,11 +235,7 @@ final class Failover extends Scenario {
       if (Span.nowMicros() > deadline) {
         throw new CommandFailure("The replica did not come back in time.");
       }
-      pause(POLL);
+      LoadGenerator.park(POLL);
     }
-  }
-
-  private static void pause(Duration length) {
-    LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), length).toMicros());
   }
 }

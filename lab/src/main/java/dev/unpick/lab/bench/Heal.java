@@ -83,10 +83,10 @@ final class Heal extends Scenario {
     RepairClock clock = trial.revoke(true).givingUpAfter(Duration.ofSeconds(options.giveUpSeconds));
     var repairing =
         CompletableFuture.runAsync(() -> trial.awaitDone(clock), Thread::startVirtualThread);
-    pause(INTO_REPAIR);
+    LoadGenerator.park(INTO_REPAIR);
     Death first = destroy(bed, bed.nodes().node(victims.get(0)), terminal);
     repairing.join();
-    pause(BETWEEN_DEATHS);
+    LoadGenerator.park(BETWEEN_DEATHS);
     Death second = destroy(bed, bed.nodes().node(victims.get(1)), terminal);
     trial.finishRepair(clock);
     trial
@@ -123,11 +123,7 @@ final class Heal extends Scenario {
       if (Span.since(start).seconds() > options.giveUpSeconds) {
         throw new CommandFailure(node.name() + " was never replaced: " + list);
       }
-      pause(POLL);
+      LoadGenerator.park(POLL);
     }
-  }
-
-  private static void pause(Duration length) {
-    LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), length).toMicros());
   }
 }

@@ -134,14 +134,18 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
             .formatted(
                 Objects.requireNonNullElse(site.memory, shape.heapMegabytes() + "m"),
                 shape.processPerReplica());
-    if (!site.isElsewhere()) {
+    if (!site.isElsewhere() && site.zones.isEmpty()) {
       return "  - {name: n, count: %s, port: %s, %s"
           .formatted(site.replicas + site.spareNodes, port, rest);
     }
     var text = new StringBuilder();
-    for (int index = 0; index < site.hosts.size(); index++) {
-      String host = site.hosts.get(index);
-      int earlier = Collections.frequency(site.hosts.subList(0, index), host);
+    List<String> hosts =
+        site.isElsewhere()
+            ? site.hosts
+            : Collections.nCopies(site.replicas + site.spareNodes, SiteOptions.LOOPBACK);
+    for (int index = 0; index < hosts.size(); index++) {
+      String host = hosts.get(index);
+      int earlier = Collections.frequency(hosts.subList(0, index), host);
       String zone =
           site.zones.isEmpty()
               ? ""

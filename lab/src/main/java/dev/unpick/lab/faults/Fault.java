@@ -7,6 +7,8 @@ import java.util.Locale;
 enum Fault {
   KILL(10, Reach.REPLICA, Strike::kill),
   PAUSE(5, Reach.REPLICA, Strike::pause),
+  SLOW_LEADER(1, Reach.REPLICA, strike -> new Slowdown(strike).process()),
+  SLOW_LEADER_DISK(1, Reach.REPLICA, strike -> new Slowdown(strike).disk()),
   RESTART(3, Reach.REPLICA, Strike::restart),
   POWER_CUT(3, Reach.REPLICA, Strike::cutPower),
   PARTITION(5, Reach.REPLICA, Strike::partition),
@@ -70,7 +72,11 @@ enum Fault {
   }
 
   boolean needsShim() {
-    return this == FULL_DISK || this == CLOCK_JUMP || this == SLOW_DISK || this == CLOCK_SKEW;
+    return this == FULL_DISK
+        || this == CLOCK_JUMP
+        || this == SLOW_DISK
+        || this == SLOW_LEADER_DISK
+        || this == CLOCK_SKEW;
   }
 
   @Override

@@ -70,6 +70,19 @@ final class Health {
         "gone back to its first node");
   }
 
+  /** Runs a step until another node leads the group. If none comes to, that is a hang. */
+  boolean awaitSuccessor(GroupSpec group, NodeSpec leader, Runnable step) {
+    return awaitEach(
+        List.of(group),
+        _ -> {
+          step.run();
+          return group.replicas().stream()
+              .filter(node -> !node.equals(leader))
+              .anyMatch(node -> status(node, group).filter(Health::leads).isPresent());
+        },
+        "left the slow " + leader.name());
+  }
+
   /** Orders each group to go on without a node, again and again, until it has a leader. */
   boolean awaitResumed(List<GroupSpec> groups, NodeSpec gone) {
     return awaitEach(groups, group -> orderResume(group, gone), "resumed");

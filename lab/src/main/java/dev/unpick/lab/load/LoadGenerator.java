@@ -76,6 +76,10 @@ public final class LoadGenerator implements AutoCloseable {
     return this;
   }
 
+  public static void park(Duration length) {
+    parkUntil(Span.starting(Span.nowMicros(), length).toMicros());
+  }
+
   /** Returns once the wall clock has reached a time. */
   public static void parkUntil(long micros) {
     for (long wait = micros - Span.nowMicros(); wait > 0; wait = micros - Span.nowMicros()) {

@@ -57,6 +57,7 @@ public final class DrillThread implements AutoCloseable {
   private final CountDownLatch closing = new CountDownLatch(1);
   private final Thread thread;
   private volatile boolean running;
+  private volatile boolean cold = true;
   private boolean needsRoom;
   private long loadSeenNanos = System.nanoTime();
 
@@ -81,6 +82,11 @@ public final class DrillThread implements AutoCloseable {
     return running;
   }
 
+  /** Whether the first round is over, so that all of a leader's code has run. */
+  public boolean isWarm() {
+    return !cold;
+  }
+
   /** Waits only briefly: a stuck drill must not hold a stop up. The next start cleans after it. */
   @Override
   public void close() {
@@ -101,6 +107,7 @@ public final class DrillThread implements AutoCloseable {
       giveWay();
       warmUp.run();
       practise(0, 1);
+      cold = false;
       while (!leads.getAsBoolean()) {
         running = false;
         pause(LEADER_POLL);

@@ -11,6 +11,7 @@ import dev.unpick.model.view.Backlogs;
 import dev.unpick.node.backup.BackupAgent;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.ReplicaStatus;
+import dev.unpick.node.replica.WriteStages;
 import dev.unpick.node.topology.NodeListing;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -24,6 +25,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -77,11 +79,32 @@ final class Metrics {
   }
 
   void watch(Groups groups) {
+    var stages = new EnumMap<WriteStages.Stage, Timer>(WriteStages.Stage.class);
+    for (WriteStages.Stage stage : WriteStages.Stage.values()) {
+      String name = stage.name().toLowerCase(Locale.ROOT);
+      stages.put(
+          stage,
+          timer(
+              "unpick.write.stage", "Where writes spend their time in its leaders", "stage", name));
+    }
+    groups
+        .writeStages()
+        .tell(
+            (stage, nanos) ->
+                requireNonNull(stages.get(stage)).record(nanos, TimeUnit.NANOSECONDS));
     Gauge.builder("unpick.throttled.principals", () -> groups.shares().throttled().size())
         .description("Principals that it holds back, since they delay the others")
         .register(registry);
     FunctionCounter.builder("unpick.dropped.lookups", groups, it -> it.vitals().droppedLookUps())
         .description("Messages with look-ups that its leaders came to too late")
+        .register(registry);
+    FunctionCounter.builder("unpick.paused", groups, it -> it.vitals().pausedNanos() / 1e9)
+        .description("For how long its process could not run")
+        .baseUnit("seconds")
+        .register(registry);
+    Gauge.builder("unpick.log.write", () -> groups.vitals().writeNanos() / 1e9)
+        .description("The quickest recent write to its logs, with the sync")
+        .baseUnit("seconds")
         .register(registry);
     FunctionCounter.builder("unpick.proposed", groups, Groups::proposedBytes)
         .description("Log entries that its leaders have proposed")
@@ -154,8 +177,9 @@ final class Metrics {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
   }
 
-  private Timer timer(String name, String description) {
+  private Timer timer(String name, String description, String... tags) {
     return Timer.builder(name)
+        .tags(tags)
         .description(description)
         .serviceLevelObjectives(
             IntStream.of(2, 5, 10, 25, 50, 100, 250, 1000)

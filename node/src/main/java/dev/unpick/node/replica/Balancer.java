@@ -17,8 +17,21 @@ final class Balancer {
 
   private static final long MAX_LAG_ENTRIES = 200;
 
+  /** How much a leader has to do. */
+  enum Load {
+    IDLE,
+    BUSY,
+    /** It is repairing, or its commits are slow. */
+    PRESSED
+  }
+
+  private final HandBacks handBacks;
   private int fitRounds;
   private int removedRounds;
+
+  Balancer(HandBacks handBacks) {
+    this.handBacks = handBacks;
+  }
 
   /** Whether it is worth asking the other replicas how they are. */
   synchronized boolean isRestless(ReplicaStatus own, String preferred) {
@@ -29,14 +42,14 @@ final class Balancer {
     return leads && (own.problem() != null || !own.node().equals(preferred));
   }
 
-  /** The last argument says whether this leader is repairing, or its commits are slow. */
   synchronized Optional<String> successor(
-      ReplicaStatus own, String preferred, List<ReplicaStatus> all, boolean pressed) {
+      ReplicaStatus own, String preferred, List<ReplicaStatus> all, Load load) {
     boolean preferredIsFit =
         all.stream().anyMatch(other -> other.node().equals(preferred) && isFit(other, own));
     boolean mustLeave = own.problem() != null && bestSuccessor(own, all).isPresent();
     fitRounds = preferredIsFit || mustLeave ? fitRounds + 1 : 0;
-    if (fitRounds < (mustLeave ? 2 : pressed ? PRESSED_ROUNDS : FIT_ROUNDS)) {
+    if (fitRounds < (mustLeave ? 2 : load == Load.PRESSED ? PRESSED_ROUNDS : FIT_ROUNDS)
+        || (!mustLeave && load != Load.IDLE && !handBacks.admit(preferred))) {
       return Optional.empty();
     }
     fitRounds = 0;

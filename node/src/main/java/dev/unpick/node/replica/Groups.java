@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,11 @@ public interface Groups extends AutoCloseable {
   CoreShares shares();
 
   Vitals vitals();
+
+  WriteStages writeStages();
+
+  /** Other nodes keep their busy leaders until then, but not for long. */
+  void coldUntil(BooleanSupplier warmedUp);
 
   /** The nodes that this one has just heard from, and that therefore run. */
   List<String> heardLately();

@@ -24,18 +24,24 @@ final class Inbox {
 
   /** What all of a node's inboxes share. */
   record Rooms(
-      WaitingRoom commands, WaitingRoom messages, FloodControl floods, LongAdder droppedLookUps) {
+      WaitingRoom commands,
+      WaitingRoom messages,
+      FloodControl floods,
+      LongAdder droppedLookUps,
+      WriteStages stages) {
     static Rooms ofHeap(long heapBytes) {
       return new Rooms(
           new WaitingRoom(HeapShare.WAITING_COMMANDS.of(heapBytes)),
           new WaitingRoom(HeapShare.WAITING_MESSAGES.of(heapBytes)),
           new FloodControl(System.nanoTime()),
-          new LongAdder());
+          new LongAdder(),
+          new WriteStages());
     }
   }
 
   private final Runnable owner;
   private final FloodControl floods;
+  private final WriteStages stages;
   private final FairQueue commands;
   private final Deque<byte[]> messages = new ArrayDeque<>();
   private final LookUpQueue lookUps;
@@ -48,6 +54,7 @@ final class Inbox {
   /** The second argument wakes the owner. */
   Inbox(Rooms rooms, Runnable owner) {
     floods = rooms.floods;
+    stages = rooms.stages;
     commands = new FairQueue(rooms.commands, floods);
     messageBytes = rooms.messages.new Line();
     lookUps =
@@ -57,6 +64,10 @@ final class Inbox {
               rooms.droppedLookUps.increment();
             });
     this.owner = owner;
+  }
+
+  WriteStages stages() {
+    return stages;
   }
 
   FloodControl floods() {

@@ -82,6 +82,7 @@ final class MachineDriver {
   /** One drain's outputs, held until they may leave. */
   private static final class Drain {
     final List<Output> outputs;
+    final long madeNanos = System.nanoTime();
     int bytes;
     boolean vouchedFor;
 
@@ -124,7 +125,7 @@ final class MachineDriver {
       BatchTimer batchTimer) {
     this.budget = budget;
     this.batchTimer = batchTimer;
-    tickets = new PendingRequests(budget, inbox.floods());
+    tickets = new PendingRequests(budget, inbox.floods(), inbox.stages());
     this.machine = machine;
     this.host = host;
     this.inbox = inbox;
@@ -198,12 +199,15 @@ final class MachineDriver {
     retiring = true;
   }
 
-  /** Whether it has repaired lately, or its machines seem saturated. */
-  boolean isPressed() {
+  Balancer.Load load() {
     long nowNanos = System.nanoTime();
-    return isRepairing(nowNanos)
+    boolean isBusy = nowNanos - lastBusyNanos < IDLE_AFTER_NANOS;
+    if (isRepairing(nowNanos)
         || (batchTimer.sharesCores() && nowNanos - lastSliceNanos < CROWDED_REPAIR_NANOS)
-        || (batchTimer.isStrained() && nowNanos - lastBusyNanos < IDLE_AFTER_NANOS);
+        || (batchTimer.isStrained() && isBusy)) {
+      return Balancer.Load.PRESSED;
+    }
+    return isBusy ? Balancer.Load.BUSY : Balancer.Load.IDLE;
   }
 
   boolean isAtRest() {
@@ -396,6 +400,7 @@ final class MachineDriver {
     while (!unsettled.isEmpty() && unsettled.getFirst().vouchedFor) {
       Drain drain = unsettled.removeFirst();
       unsettledBytes -= drain.bytes;
+      tickets.drainedAt(drain.madeNanos);
       Cork.around(() -> emit(drain.outputs));
     }
   }

@@ -5,25 +5,31 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
- * Measures for what share of the time this process cannot run, by how late a sleeping thread wakes.
- * That shows a throttled or starved machine, and a collector that takes most of it. One pause,
- * however long, is one round, and makes no node slow.
+ * Measures for how long this process cannot run, by how late a sleeping thread wakes. That shows a
+ * throttled or starved machine, and a collector that takes much of it. Lateness past a tolerated
+ * share of the time adds up to a debt, which running freely pays off. One pause, however long,
+ * makes no node slow.
  */
 final class PauseMeter {
-  static final int SLOW_ROUNDS = 3;
-  static final int RECOVERY_ROUNDS = 10;
+  private static final long LONGEST_COUNTED_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long SLOW_DEBT_NANOS = Duration.ofMillis(600).toNanos();
+  private static final long QUICK_DEBT_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final long NAP_NANOS = Duration.ofMillis(25).toNanos();
-  private static final int SLOW_PERCENT = 60;
+  /** A slow node has to run freely for up to this long. */
+  private static final long RECOVERY_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** A node that is paused for no more than this is much quicker than a slow one. */
-  private static final int QUICK_PERCENT = 20;
-
-  private long watchedNanos;
-  private long lateNanos;
-  private int contraryRounds;
+  private final long napNanos;
+  private final double tolerated;
+  private double debtNanos;
+  private volatile long lateNanos;
   private volatile boolean slow;
   private volatile boolean quick;
+
+  /** Nodes that share cores all wait for them, and by chance one does so more than another. */
+  PauseMeter(boolean sharesCores) {
+    napNanos = Duration.ofMillis(sharesCores ? 25 : 10).toNanos();
+    tolerated = sharesCores ? 0.55 : 0.2;
+  }
 
   void watchUntil(BooleanSupplier stopped) {
     Thread.ofPlatform()
@@ -32,7 +38,7 @@ final class PauseMeter {
         .start(
             () -> {
               for (long last = System.nanoTime(); !stopped.getAsBoolean(); ) {
-                LockSupport.parkNanos(NAP_NANOS);
+                LockSupport.parkNanos(napNanos);
                 long now = System.nanoTime();
                 wokeAfter(now - last);
                 last = now;
@@ -41,21 +47,19 @@ final class PauseMeter {
   }
 
   synchronized void wokeAfter(long nanos) {
-    watchedNanos += nanos;
-    lateNanos += Math.max(0, nanos - NAP_NANOS);
+    long late = Math.max(0, nanos - napNanos);
+    lateNanos += late;
+    long counted = Math.min(late, LONGEST_COUNTED_NANOS);
+    debtNanos =
+        Math.clamp(
+            debtNanos + counted - tolerated * (napNanos + counted), 0, tolerated * RECOVERY_NANOS);
+    slow = slow ? debtNanos > 0 : debtNanos >= SLOW_DEBT_NANOS;
+    quick = !slow && debtNanos < QUICK_DEBT_NANOS;
   }
 
-  /** About once a second. */
-  synchronized void endRound() {
-    long percent = 100 * lateNanos / Math.max(1, watchedNanos);
-    watchedNanos = 0;
-    lateNanos = 0;
-    contraryRounds = (percent >= SLOW_PERCENT) == slow ? 0 : contraryRounds + 1;
-    if (contraryRounds >= (slow ? RECOVERY_ROUNDS : SLOW_ROUNDS)) {
-      slow = percent >= SLOW_PERCENT;
-      contraryRounds = 0;
-    }
-    quick = !slow && percent <= QUICK_PERCENT;
+  /** In all, since the start. */
+  long lateNanos() {
+    return lateNanos;
   }
 
   boolean isSlow() {

@@ -16,11 +16,17 @@ final class PendingRequests {
   private final Deque<Request> unflushed = new ArrayDeque<>();
   private final RepairBudget budget;
   private final FloodControl floods;
+  private final WriteStages stages;
+  private long drainedNanos;
   private long next = 1;
   private boolean timed;
 
-  /** Both are told how long writes take: the budget only of the first that a flush sends on. */
-  PendingRequests(RepairBudget budget, FloodControl floods) {
+  /**
+   * The first two are told how long writes take: the budget only of the first that a flush sends
+   * on.
+   */
+  PendingRequests(RepairBudget budget, FloodControl floods, WriteStages stages) {
+    this.stages = stages;
     this.budget = budget;
     this.floods = floods;
   }
@@ -28,10 +34,16 @@ final class PendingRequests {
   long ticketOf(Request request, int slot) {
     if (request.firstTicket == 0) {
       request.firstTicket = next;
+      request.takenNanos = System.nanoTime();
       next += request.size();
       byFirstTicket.put(request.firstTicket, request);
     }
     return request.firstTicket + slot;
+  }
+
+  /** The answers that follow left the machine then. */
+  void drainedAt(long nanos) {
+    drainedNanos = nanos;
   }
 
   void answer(long ticket, Reply reply) {
@@ -42,7 +54,7 @@ final class PendingRequests {
     Request request = run.getValue();
     int slot = (int) (ticket - run.getKey());
     if (reply instanceof Reply.Done && !request.equals(unflushed.peekLast())) {
-      time(request.principal(slot), request.arrivedNanos);
+      time(request.principal(slot), request);
     }
     if (request.answer(slot, reply)) {
       byFirstTicket.remove(run.getKey());
@@ -52,13 +64,16 @@ final class PendingRequests {
     }
   }
 
-  private void time(String principal, long arrivedNanos) {
+  private void time(String principal, Request request) {
+    long arrivedNanos = request.arrivedNanos;
     if (!floods.isThrottled(principal)) {
       long now = System.nanoTime();
       floods.answered(principal, now - arrivedNanos, now);
       if (!timed) {
         timed = true;
         budget.served(now - arrivedNanos, now);
+        stages.took(WriteStages.Stage.QUEUE, request.takenNanos - arrivedNanos);
+        stages.took(WriteStages.Stage.RUN, drainedNanos - request.takenNanos);
       }
     }
   }

@@ -3,7 +3,6 @@ package dev.unpick.node.replica;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.Links;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -16,27 +15,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the peers with which connections open in one direction only. Heartbeats cannot show that:
  * they travel on the leader's connections, and commands on everybody else's. The answers also say
- * which peers are quick.
+ * how quick each peer is.
  */
 final class Reach implements Links.Service {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final byte[] PING = {};
-  private static final byte[] QUICK = {1};
 
   // Counted in rounds, not in time, so that a pause of this process blames nobody.
   private static final int FRESH_ROUNDS = 2;
   private static final int SURE_ROUNDS = 4;
 
   private final Links links;
-  private final PauseMeter pauses;
-  private final Map<String, Long> quickIn = new ConcurrentHashMap<>();
+  private final Paces paces;
   private final Map<String, Long> calledIn = new ConcurrentHashMap<>();
   private final Map<String, Long> answeredIn = new ConcurrentHashMap<>();
   private final Map<String, Integer> oneWayRounds = new ConcurrentHashMap<>();
   private volatile long round;
 
-  Reach(Links links, PauseMeter pauses) {
-    this.pauses = pauses;
+  Reach(Links links, Paces paces) {
+    this.paces = paces;
     this.links = links;
   }
 
@@ -46,7 +43,6 @@ final class Reach implements Links.Service {
     round = now;
     calledIn.values().removeIf(then -> now - then > FRESH_ROUNDS);
     answeredIn.values().removeIf(then -> now - then > FRESH_ROUNDS);
-    quickIn.values().removeIf(then -> now - then > SURE_ROUNDS);
     // Whoever calls is called back, since it may count this node as a fellow.
     Set<String> peers = new HashSet<>(fellows);
     peers.addAll(calledIn.keySet());
@@ -67,9 +63,7 @@ final class Reach implements Links.Service {
 
   private void answered(String peer, byte[] answer) {
     answeredIn.put(peer, round);
-    if (Arrays.equals(answer, QUICK)) {
-      quickIn.put(peer, round);
-    }
+    paces.heard(peer, answer);
   }
 
   /**
@@ -80,9 +74,7 @@ final class Reach implements Links.Service {
     List<String> oneWay =
         members.stream().filter(it -> oneWayRounds.getOrDefault(it, 0) >= SURE_ROUNDS).toList();
     if (members.size() - oneWay.size() > members.size() / 2 || oneWay.isEmpty()) {
-      return pauses.isSlow() && members.stream().anyMatch(quickIn::containsKey)
-          ? "Its node is paused most of the time, and others are not"
-          : null;
+      return paces.problem(members);
     }
     return calledIn.containsKey(oneWay.getFirst())
         ? "Its node cannot connect to " + oneWay
@@ -92,6 +84,6 @@ final class Reach implements Links.Service {
   @Override
   public void handle(String peer, byte[] request, Consumer<byte[]> respond) {
     calledIn.put(peer, round);
-    respond.accept(pauses.isQuick() ? QUICK : PING);
+    respond.accept(paces.own());
   }
 }

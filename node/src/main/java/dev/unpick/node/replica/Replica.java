@@ -41,7 +41,7 @@ final class Replica implements LocalReplica, Whereabouts {
           + " Otherwise put back the nodes that have it or, to do without it, run `unpick replica"
           + " resume --start-empty`";
 
-  private final Balancer balancer = new Balancer();
+  private final Balancer balancer;
   private final int group;
   private final Services services;
   private final Supplier<Locator> locator;
@@ -79,6 +79,7 @@ final class Replica implements LocalReplica, Whereabouts {
     this.slot = slot;
     this.group = group;
     this.services = services;
+    balancer = new Balancer(services.handBacks());
     this.locator = locator;
     recovery = new ReplicaRecovery(group, services, () -> stopped);
     inbox = new Inbox(services.inboxRooms(), slot::wake);
@@ -311,7 +312,8 @@ final class Replica implements LocalReplica, Whereabouts {
     }
     awaitsFounders = survey.awaitsFounders(placed());
     balancer
-        .successor(own, placed().getFirst(), all, current != null && current.isPressed())
+        .successor(
+            own, placed().getFirst(), all, current == null ? Balancer.Load.IDLE : current.load())
         .ifPresent(this::handOver);
     if (current != null && own.awaitsActivation() && own.sharesItsCodeWith(all)) {
       current.activate();

@@ -31,6 +31,7 @@ record Services(
     CommitClock commitClock,
     DiskSpace diskSpace,
     Reach reach,
+    HandBacks handBacks,
     Courier courier,
     Dispatcher dispatcher,
     LongAdder proposedBytes,

@@ -2,25 +2,54 @@ package dev.unpick.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.node.replica.Balancer.Load;
 import dev.unpick.node.replica.ReplicaStatus.State;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class BalancerTest {
   @Test
   void aLeaderUnderPressureWaitsLongerBeforeItHandsBack_unlessItHasAProblem() {
-    assertThat(roundsUntilHandover(false, null)).isEqualTo(Balancer.FIT_ROUNDS);
-    assertThat(roundsUntilHandover(true, null)).isEqualTo(Balancer.PRESSED_ROUNDS);
-    assertThat(roundsUntilHandover(true, "Its disk is full")).isEqualTo(2);
+    assertThat(roundsUntilHandover(Load.BUSY, null)).isEqualTo(Balancer.FIT_ROUNDS);
+    assertThat(roundsUntilHandover(Load.PRESSED, null)).isEqualTo(Balancer.PRESSED_ROUNDS);
+    assertThat(roundsUntilHandover(Load.PRESSED, "Its disk is full")).isEqualTo(2);
   }
 
-  private static int roundsUntilHandover(boolean pressed, @Nullable String problem) {
-    var balancer = new Balancer();
+  @Test
+  void busyLeadersGoBackGraduallyOnceTheNodeIsWarm_andIdleOnesAtOnce() {
+    assertThat(handedBackByRound(Load.BUSY)).containsExactly(0, 0, 0, 0, 0, 0, 1, 2, 4, 8, 5);
+    assertThat(handedBackByRound(Load.IDLE)).containsExactly(0, 0, 0, 0, 20);
+  }
+
+  /** Of twenty groups, to a node that is warm from the seventh round on. */
+  private static List<Integer> handedBackByRound(Load load) {
+    var cold = new AtomicBoolean();
+    var handBacks = new HandBacks(_ -> cold.get());
+    var leaders =
+        new ArrayList<>(Stream.generate(() -> new Balancer(handBacks)).limit(20).toList());
+    ReplicaStatus own = status("b", State.LEADER, null);
+    List<ReplicaStatus> all = List.of(status("a", State.FOLLOWER, null), own);
+    var counts = new ArrayList<Integer>();
+    while (!leaders.isEmpty() && counts.size() < 100) {
+      cold.set(counts.size() < 6);
+      int before = leaders.size();
+      leaders.removeIf(it -> it.successor(own, "a", all, load).isPresent());
+      counts.add(before - leaders.size());
+      handBacks.endRound();
+    }
+    return counts;
+  }
+
+  private static int roundsUntilHandover(Load load, @Nullable String problem) {
+    var balancer = new Balancer(new HandBacks(_ -> false));
     ReplicaStatus own = status("b", State.LEADER, problem);
     List<ReplicaStatus> all = List.of(status("a", State.FOLLOWER, null), own);
     int rounds = 1;
-    while (balancer.successor(own, "a", all, pressed).isEmpty()) {
+    while (balancer.successor(own, "a", all, load).isEmpty()) {
       assertThat(++rounds).isLessThan(1000);
     }
     return rounds;

@@ -30,7 +30,8 @@ class PendingRequestsTest {
     var request =
         new Request(
             Collections.nCopies(3, new Command.Get("t", "k", List.of())), sink, System.nanoTime());
-    var tickets = new PendingRequests(new RepairBudget(1, 1, 0), new FloodControl(0));
+    var tickets =
+        new PendingRequests(new RepairBudget(1, 1, 0), new FloodControl(0), new WriteStages());
     long first = tickets.ticketOf(request, 0);
     Reply reply = Reply.refuse(Problem.NOT_FOUND, "");
 

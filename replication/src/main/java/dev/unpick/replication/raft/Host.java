@@ -49,4 +49,7 @@ interface Host {
    * At each multiple of this index, the entries far behind are forgotten even without a snapshot.
    */
   int logWindow();
+
+  /** A few entries have taken this long to reach the disk. */
+  default void wrote(long nanos) {}
 }

@@ -13,10 +13,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public final class RaftReplication implements Replication {
   private final Predicate<String> mayHold;
   private final Predicate<String> hasRun;
   private final int logWindow;
+  private final LongAccumulator quickestWrite = new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final GroupCommit groupCommit;
   private final Host host = new ThisProcess();
   private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
@@ -113,6 +116,12 @@ public final class RaftReplication implements Replication {
   }
 
   @Override
+  public OptionalLong takeQuickestWriteNanos() {
+    long nanos = quickestWrite.getThenReset();
+    return nanos == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(nanos);
+  }
+
+  @Override
   public void close() {
     closed = true;
     groups.values().forEach(RaftGroup::close);
@@ -148,6 +157,12 @@ public final class RaftReplication implements Replication {
   private final class ThisProcess implements Host {
     private final Heartbeats heartbeats = new Heartbeats(this::send);
     private final LargeAppends largeAppends = new LargeAppends();
+
+    @Override
+    public void wrote(long nanos) {
+      quickestWrite.accumulate(nanos);
+    }
+
     private final EntryCache entryCache = EntryCache.ofHeap(() -> groups.size());
 
     @Override

@@ -1,0 +1,26 @@
+# Failures are found by node
+
+A killed node cost writes 0.35 s, and a silent one 1 to 2 s. A slow one kept its leaders for good. These figures are from 44460707: six nodes in three zones on
+eight busy cores, with 60 partitions and 1,500 writes a second. They are in ms.
+
+| Fault | Times | New leaders, median | Longest plain write | With a look-up |
+|---|---|---|---|---|
+| Kill a node, in a repair | 1 | 172 | 353 | 271 |
+| Stop a node | 1 | 829 | 1,084 | 2,244 |
+| Stop a zone | 4 | 750 to 810 | 1,115 to 1,586 | 1,607 to 2,029 |
+| Cut a zone off, in a repair | 1 | 1,048 | 2,020 | 1,833 |
+| Stop a zone, with a spike that gave a node up after 300 ms | 3 | 300 to 324 | 619 to 860 | 519 to 820 |
+| A node runs half the time | 1 | Hardly any | 642 | 497 |
+| Each sync takes 50 ms more | 4 | Hardly any | 230 to 603 | 158 to 507 |
+
+## A slow node
+
+`PauseMeter` wanted 60% of three seconds in a row, and `SlowDisk` writes of 300 ms for ten seconds.
+
+- **Pauses.** Lateness past a fifth of the time now adds up to a debt, and 0.6 s of it makes a node slow. One pause counts for 0.4 s at most. That replaced the rounds and their two counters.
+  With naps of 25 ms, a node that was stopped for 50 ms in each 100 looked only a quarter late, so a nap is now 10 ms.
+- **Disks.** Nodes tell each other their quickest write of the last two seconds. A mean would follow the load, but only a slow disk makes every write slow.
+  `SlowDisk` stays, for a disk that stalls now and then.
+- **Going back.** Busy leaders wait for the first round of the returning node's drill, and then go in a window that doubles each second. A fixed pace would take minutes for 300 groups.
+
+In one fault run on eight busy cores, with repairs under way, another node led after 2.4 and 4.2 s of running half the time, and after 3.7 s of slow syncs. The run was right.

@@ -1,0 +1,69 @@
+package dev.unpick.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PacesTest {
+  private static final List<String> MEMBERS = List.of("0", "1", "2");
+
+  private final List<Paces> nodes =
+      Stream.generate(() -> new Paces(new PauseMeter(false))).limit(3).toList();
+  private final Paces own = nodes.getFirst();
+
+  /** With each node's quickest write. 0 is for none. */
+  private void rounds(int count, int... millis) {
+    for (int round = 0; round < count; round++) {
+      for (int node = 0; node < nodes.size(); node++) {
+        long nanos = Duration.ofMillis(millis[node]).toNanos();
+        nodes.get(node).keepUp(nanos == 0 ? OptionalLong.empty() : OptionalLong.of(nanos));
+      }
+      own.heard("1", nodes.get(1).own());
+      own.heard("2", nodes.get(2).own());
+    }
+  }
+
+  @Test
+  void aDiskIsSlowAfterTwoRounds_untilAWriteIsQuick() {
+    rounds(5, 1, 1, 1);
+    rounds(1, 50, 1, 1);
+    assertThat(own.problem(MEMBERS)).isNull();
+    rounds(1, 50, 1, 1);
+    assertThat(own.problem(MEMBERS)).isEqualTo(Paces.SLOW_DISK);
+    rounds(1, 1, 1, 1);
+    assertThat(own.problem(MEMBERS)).isNull();
+  }
+
+  @Test
+  void onlyIfItIsTheOddOneOut() {
+    rounds(5, 50, 40, 1);
+    assertThat(own.problem(MEMBERS)).isNull();
+  }
+
+  @Test
+  void anIdleOneGetsAnotherChance() {
+    rounds(5, 50, 1, 1);
+    rounds(9, 0, 1, 1);
+    assertThat(own.problem(MEMBERS)).isNotNull();
+    rounds(1, 0, 1, 1);
+    assertThat(own.problem(MEMBERS)).isNull();
+  }
+
+  @Test
+  void aFellowIsColdOnlyForAWhile_andOnlyBesideAWarmNode() {
+    nodes.get(1).coldUntil(() -> false);
+    rounds(1, 1, 1, 1);
+    assertThat(own.isColder("1")).isTrue();
+    assertThat(own.isColder("2")).isFalse();
+
+    own.coldUntil(() -> false);
+    assertThat(own.isColder("1")).isFalse();
+
+    rounds(Paces.COLD_ROUNDS, 1, 1, 1);
+    assertThat(own.isColder("1")).isFalse();
+  }
+}
