@@ -12,6 +12,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,8 +56,17 @@ class AlertRulesTest {
     }
   }
 
+  private static List<String> metricsIn(String file) throws IOException {
+    return Pattern.compile("unpick_\\w+")
+        .matcher(Files.readString(Path.of("../deploy", file)))
+        .results()
+        .map(MatchResult::group)
+        .toList();
+  }
+
   @Test
-  void aNodeExportsEveryMetricThatTheRulesUse(@TempDir Path folder) throws Exception {
+  void aNodeExportsEveryMetricThatTheRulesAndTheDashboardUse(@TempDir Path folder)
+      throws Exception {
     try (var shop =
             new ShopCluster(folder, 1, "").start(List.of(Postbox.SERVICES.getFirst(), SALES));
         var client = shop.client()) {
@@ -65,12 +75,11 @@ class AlertRulesTest {
       Postbox.outgrowALimit(shop, client);
       String metrics = shop.send(olga, "GET", "/metrics", "").body();
 
-      List<String> used =
-          Pattern.compile("unpick_\\w+")
-              .matcher(Files.readString(Path.of("../deploy/alerts.yaml")))
-              .results()
-              .map(MatchResult::group)
-              .toList();
+      assertThat(metricsIn("dashboard.json"))
+          .hasSizeGreaterThan(8)
+          .allSatisfy(
+              name -> assertThat(metrics).containsAnyOf("\n" + name + " ", "\n" + name + "{"));
+      List<String> used = metricsIn("alerts.yaml");
       assertThat(used).hasSizeGreaterThan(8);
       for (String name : used) {
         String label = name.startsWith("unpick_repair") ? "repair" : "group";
