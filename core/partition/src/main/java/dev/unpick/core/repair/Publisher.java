@@ -4,7 +4,6 @@ import dev.unpick.core.history.Terms;
 import dev.unpick.core.history.WideActions;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.partition.Reruns;
 import dev.unpick.core.replay.FinalRows;
 import dev.unpick.core.replay.JobResources;
 import dev.unpick.core.replay.JobStore;
@@ -43,18 +42,13 @@ final class Publisher {
   private final OpenKeys keys;
   private final RepairQueue queue;
   private final JobContexts contexts;
-  private final Outbox outbox;
-  private final Tallies tallies;
-  private final Forecasts forecasts;
-  private final Fence fence;
-  private final HandFixes handFixes;
   private final Register<Position> frontier;
 
   /** The keys that no job has, by the position that the frontier must pass for their next step. */
   private final PositionQueue<OpenKey> due = new PositionQueue<>();
 
   private final Seal seal;
-  private final Register<Boolean> published;
+  private final PublicationWriter writer;
 
   /** The keys whose spills are not committed yet, oldest first. */
   private final ArrayDeque<OpenKey> unsettled = new ArrayDeque<>();
@@ -90,18 +84,12 @@ final class Publisher {
     this.keys = keys;
     this.queue = queue;
     this.contexts = contexts;
-    this.outbox = outbox;
-    this.tallies = tallies;
-    this.forecasts = forecasts;
-    this.fence = fence;
-    this.handFixes = handFixes;
     seal = fence.seal();
 
-    published =
-        parts
-            .staging()
-            .register(Spaces.ofEpoch(epoch), Tables.Epoch.PUBLISHED, RepairAttempt.FLAG, false);
     partial = new PartialPublisher(parts, epoch, keys, queue, contexts, this);
+    writer =
+        new PublicationWriter(
+            parts, epoch, contexts, outbox, tallies, forecasts, fence, handFixes, partial.guard());
     switchedInParts =
         new Timelines<>(
             parts.staging(),
@@ -120,7 +108,7 @@ final class Publisher {
 
   /** Whether history points into the epoch's blocks. */
   boolean hasPublished() {
-    return published.get();
+    return writer.hasPublished();
   }
 
   /** Call it last whenever a key comes back from a job, since it may leave memory. */
@@ -297,11 +285,11 @@ final class Publisher {
   void switchPart(OpenKey key, PartialSwitch part, Setting setting, long now) {
     Segment rest = Objects.requireNonNull(part.segment());
     for (Publication.Published entry : part.entries()) {
-      publish(entry, setting, now);
+      writer.publish(entry, setting, now);
       switchedInParts.put(true, entry.position(), 1, entry.ref().address());
     }
     for (Publication.RowPatch patch : part.rows()) {
-      switchRow(patch, Position.after(setting.through()), rest.status().last());
+      writer.switchRow(patch, Position.after(setting.through()), rest.status().last());
     }
     keys.switchedPart(key, rest);
     publishedIn = parts.staging().coveringBatch();
@@ -316,36 +304,11 @@ final class Publisher {
     var actions = new WideActions(parts.history()::get);
     for (var each = rows.iterator(); each.hasNext() && !quota.isSpent(); ) {
       Publication.RowPatch patch = rest.patch(each.next(), parts.history(), keys.store(), actions);
-      switchRow(patch, Position.END, status.last());
+      writer.switchRow(patch, Position.END, status.last());
       quota.spend(patch.chars());
       switched.add(patch.row());
     }
     keys.add(key, rest.switched(switched, status));
-  }
-
-  /**
-   * The patch has not seen its key's actions from a position on, which is the end if there are
-   * none.
-   */
-  private void switchRow(Publication.RowPatch patch, Position unseen, Position last) {
-    RowRef row = patch.row();
-    if (patch.change() != null) {
-      Cells repaired = patch.change().applyTo(parts.rows().get(row));
-      parts.rows().putRepaired(row, repaired, contexts.repair());
-      parts.staging().hold((int) repaired.chars());
-    }
-    if (patch.swing() != null) {
-      var mark = parts.history().counterMark(row).plus(0, patch.swing());
-      parts.counters().put(row, mark.plus(parts.clock().read(), 0));
-    }
-    patch.moved().forEach(counter -> handFixes.switched(counter, unseen));
-    if (Cells.has(patch.changed(), 0)) {
-      parts.rows().remember(row);
-    }
-    fence.switched(row, patch.changed(), last);
-    if (!fence.seal().isFinal()) {
-      partial.guard().switched(row, patch.changed());
-    }
   }
 
   private final class PublishJob implements Jobs.Job {
@@ -398,7 +361,7 @@ final class Publisher {
     public void merge(long now) {
       jobs--;
       for (Publication.Published entry : entries) {
-        Publisher.this.publish(entry, setting, now);
+        writer.publish(entry, setting, now);
       }
       for (int index = 0; index < leases.size(); index++) {
         Lease lease = leases.get(index);
@@ -418,7 +381,7 @@ final class Publisher {
       for (int index = 0; index < step.rows().size(); index++) {
         Publication.RowPatch patch = step.rows().get(index);
         if (!keys.hasSwitchedEarly(key, patch.row())) {
-          switchRow(patch, firstUnseen(key, patch.row()), step.status().last());
+          writer.switchRow(patch, firstUnseen(key, patch.row()), step.status().last());
         }
       }
       if (step.switched()) {
@@ -436,29 +399,6 @@ final class Publisher {
               && parts.history().hasLive(Terms.row(row), Terms.writes(Cells.ALL), through)
           ? Position.after(through)
           : Position.END;
-    }
-  }
-
-  private void publish(Publication.Published entry, Setting setting, long now) {
-    Position position = entry.position();
-    parts.history().publish(position, entry.ref());
-    if (!published.get()) {
-      published.set(true);
-    }
-    if (entry.ref().revises()) {
-      tallies.countPublished();
-      Reruns.revised(parts, position, setting.rulings().repair());
-    }
-    if (entry.undecided() != null) {
-      parts.listings().setUndecided(position, entry.undecided(), epoch);
-    }
-    if (entry.held()) {
-      forecasts.published(position);
-    }
-    Publication.Effects effects = entry.effects();
-    if (effects != null) {
-      long repair = setting.rulings().repair();
-      outbox.revised(effects.action(), effects.before(), effects.after(), repair, epoch, now);
     }
   }
 }
