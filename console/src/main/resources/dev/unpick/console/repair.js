@@ -31,8 +31,9 @@ const MOST_LINKS = 20;
 /** Where a partition stops counting its open decisions. */
 const MOST_COUNTED = 10_000;
 
-function outageNote({ state, outage: { absent, heldFields } }) {
-  const away = `${absent.join(", ")} ${absent.length === 1 ? "is" : "are"} silent, so the counts may grow.`;
+function outageNote({ state, outage: { absent, heldFields, sealed } }) {
+  const writes = sealed ? " Services keep restarting, so writes that read wrong values wait." : "";
+  const away = `${absent.join(", ")} ${absent.length === 1 ? "is" : "are"} silent, so the counts may grow.${writes}`;
   if (["drafting", "planned"].includes(state)) return `${away} You can apply the plan meanwhile.`;
   if (!heldFields) return `${away} Nothing is being published meanwhile.`;
   const held = heldFields.length > 0 ? `, and perhaps ${heldFields.join(", ")}` : "";

@@ -15,7 +15,13 @@ final class OutageText {
     if (outage == null) {
       return "";
     }
-    String heading = "No word from " + Words.some(outage.absent()) + ", so the counts may grow.";
+    String heading =
+        "No word from "
+            + Words.some(outage.absent())
+            + ", so the counts may grow."
+            + (outage.sealed()
+                ? " Services keep restarting, so writes that read wrong values wait."
+                : "");
     List<String> held = outage.heldFields();
     if (held == null) {
       return heading

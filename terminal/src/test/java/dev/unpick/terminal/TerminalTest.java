@@ -69,7 +69,7 @@ class TerminalTest {
         null,
         List.of(),
         new RepairView.Outage(
-            List.of("billing/0"), true, List.of("shop.orders.total", "post.parcels")),
+            List.of("billing/0"), true, List.of("shop.orders.total", "post.parcels"), true),
         null,
         null,
         List.of(),
@@ -93,7 +93,7 @@ class TerminalTest {
             heldUp(), 0, actions, 8, 0, 0, 0, List.of(shop), List.of(), List.of(), 0L);
 
     assertThat(RepairText.summary(summary))
-        .contains("No word from billing/0")
+        .contains("No word from billing/0", "writes that read wrong values wait")
         .containsPattern(
             "right already +waiting +fields that may wait\n +shop +8 +2 +orders.total\n");
   }

@@ -97,6 +97,7 @@ final class OutagesTest {
   private final long[] sold = new long[2];
   private int requests;
   private boolean billsEachSale;
+  private boolean restartsCoordinator;
 
   private Shop shop(int index) {
     return shops.get(index);
@@ -116,6 +117,9 @@ final class OutagesTest {
       groups.get(1 - up).stop(0);
       groups.get(up).start();
       for (int sale = 0; sale < 20; sale++) {
+        if (restartsCoordinator && sale == 10) {
+          unpick.cluster().coordinator().restart();
+        }
         String input = Json.write(new Sale("a", billsEachSale));
         groups
             .get(up)
@@ -159,6 +163,14 @@ final class OutagesTest {
     billsEachSale = owing;
 
     assertThat(takeTurns(6).state()).isEqualTo(RepairView.State.DONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoIfTheCoordinatorRestartsInEachTurn(boolean owing) {
+    restartsCoordinator = true;
+
+    thatTakesFewTurns(owing);
   }
 
   /** West gets a call with the bot's price, and can run it only while east is up too. */

@@ -348,7 +348,8 @@ final class PartialRepairTest {
             new RepairView.Outage(
                 List.of("bank/0"),
                 true,
-                List.of("shop.orders.held", "shop.orders.total", "shop.orders.stock")));
+                List.of("shop.orders.held", "shop.orders.total", "shop.orders.stock"),
+                false));
     finish(plan);
     assertThat(unpick.show(plan).outage()).isNull();
   }

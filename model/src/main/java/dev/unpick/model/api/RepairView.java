@@ -320,9 +320,14 @@ public record RepairView(
    * @param restDrafted whether the others have drafted all that they can
    * @param heldFields the tables and fields of the others that may wait for them. All else is
    *     published meanwhile. It is null while nothing is
+   * @param sealed services take turns to be down, so writes that read a wrong value wait until
+   *     these are back
    */
   public record Outage(
-      List<String> absent, boolean restDrafted, @Nullable List<String> heldFields) {}
+      List<String> absent,
+      boolean restDrafted,
+      @Nullable List<String> heldFields,
+      boolean sealed) {}
 
   /**
    * One partition's part, as of its last report.

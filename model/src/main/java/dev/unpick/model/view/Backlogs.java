@@ -75,6 +75,8 @@ public record Backlogs(
     /** An operator to raise its limit on outside effects, or to stop it. */
     LIMIT,
     /** An operator to close its questions. */
-    ANSWER
+    ANSWER,
+    /** Partitions to come to rest under its seal. Writes that read wrong values wait too. */
+    SEAL
   }
 }

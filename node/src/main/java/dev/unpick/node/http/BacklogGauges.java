@@ -40,6 +40,7 @@ final class BacklogGauges {
         OfPartition::unexplainedWrites);
     repair("repair.stalled.seconds", "Since its frontier moved", Wait.PROGRESS);
     repair("repair.outage.seconds", "How long silent partitions have held it up", Wait.OUTAGE);
+    repair("repair.sealed.seconds", "How long its seal has waited for partitions", Wait.SEAL);
     repair("repair.queued.seconds", "How long it has waited for another repair", Wait.TURN);
     repair("repair.unapproved.seconds", "Since an open plan's last order", Wait.APPROVAL);
     repair("repair.withheld.seconds", "How long it has needed approval", Wait.LIMIT);

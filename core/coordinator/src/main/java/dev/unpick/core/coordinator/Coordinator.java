@@ -15,7 +15,6 @@ import dev.unpick.core.link.RelayStore;
 import dev.unpick.core.loss.LastRestore;
 import dev.unpick.core.review.ReviewMessage;
 import dev.unpick.core.state.ReadSets;
-import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.TopologyStore;
 import dev.unpick.model.Catalog;
@@ -30,11 +29,8 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.api.WebhookCommand;
-import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
-import dev.unpick.model.store.Tables;
 import dev.unpick.model.topology.Safeguards;
 import java.util.HashSet;
 import java.util.List;
@@ -68,8 +64,7 @@ public final class Coordinator implements Machine {
   private final Overtakers overtakers;
   private final BlockWatch blocks;
   private final OutdatedPlans outdated;
-  private final Register<Long> losingEpoch;
-  private final OwedSwitches owedSwitches;
+  private final StoredProgress storedProgress;
   private final Reports reports;
   private final OrderPositions moments;
 
@@ -110,8 +105,7 @@ public final class Coordinator implements Machine {
     slots = new PlanSlots(repairStore);
     scheduler = new Scheduler(staging, repairStore, second, slots);
     outdated = new OutdatedPlans(repairStore);
-    losingEpoch = staging.register(Spaces.CONTROL, Tables.Control.LOSING_EPOCH, Codec.NUMBER, 0L);
-    owedSwitches = new OwedSwitches(staging);
+    storedProgress = new StoredProgress(staging);
     trail = new AuditTrail(staging);
     standing = new StandingOrders(staging, trail);
     readSets = new ReadSets(staging);
@@ -418,8 +412,7 @@ public final class Coordinator implements Machine {
       if (repair.attempt != null) {
         epochs.add(repair.epoch());
         courses.computeIfAbsent(
-            repair.epoch(),
-            _ -> new RepairProgress(repair, repairStore, reports, losingEpoch, owedSwitches));
+            repair.epoch(), _ -> new RepairProgress(repair, repairStore, reports, storedProgress));
       }
     }
     courses.keySet().retainAll(epochs);

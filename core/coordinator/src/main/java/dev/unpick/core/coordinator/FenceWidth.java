@@ -1,8 +1,5 @@
 package dev.unpick.core.coordinator;
 
-import java.util.HashSet;
-import java.util.Set;
-
 /**
  * Decides whether the partitions' fences must be wide, which is when damage spreads about as fast
  * as it is repaired. Only the frontier shows that, so no partition can tell by itself.
@@ -17,28 +14,12 @@ final class FenceWidth {
   /** A wide fence lasts through an election, but not through a longer outage. */
   private static final long OUTAGE_MICROS = 1_000_000;
 
-  /** After this many outages in a row, partitions are taking turns to be down. */
-  private static final int TURNS = 3;
-
-  private static final long LONGEST_TURN_MICROS = 300_000_000;
-
   private boolean losing;
 
-  /** How many outages have ended with no steady progress in between, and the longest of them. */
-  private int outages;
-
-  private long longestOutage;
-  private long outageEndedAt;
   private Sighting longAgo = Sighting.NONE;
   private Sighting latest = Sighting.NONE;
   private long movedAt;
   private long usefulAt;
-  private long futileAt;
-
-  /** The partitions that have been silent ever since the frontier moved, or a turn ended. */
-  private final Set<Integer> away = new HashSet<>();
-
-  private long awaySince;
 
   /** Where the frontier was at a time. */
   private record Sighting(long frontierClock, long at) {
@@ -61,35 +42,7 @@ final class FenceWidth {
   }
 
   boolean isWide() {
-    return losing && (latest.at - usefulAt < OUTAGE_MICROS || isTakingTurns());
-  }
-
-  /**
-   * The frontier is then always a turn behind, so a key that is written in every turn would never
-   * switch. An outage that lasts much longer than the others is no turn.
-   */
-  boolean isTakingTurns() {
-    return outages >= TURNS
-        && latest.at - awaySince < Math.min(2 * longestOutage, LONGEST_TURN_MICROS);
-  }
-
-  /** Where partitions owe each other messages, the frontier moves only in every other turn. */
-  private void countOutages(boolean moved, Set<Integer> silent, long now) {
-    boolean allAreBack = away.retainAll(silent) && away.isEmpty();
-    boolean ends = moved || allAreBack;
-    if (ends && awaySince != 0 && now - awaySince >= OUTAGE_MICROS && futileAt > awaySince) {
-      outages++;
-      longestOutage = Math.max(longestOutage, now - awaySince);
-      outageEndedAt = now;
-      losing |= outages >= TURNS;
-    } else if (moved && now - outageEndedAt >= PATIENCE_MICROS) {
-      outages = 0;
-      longestOutage = 0;
-    }
-    awaySince = ends || awaySince == 0 ? now : awaySince;
-    if (moved || away.isEmpty()) {
-      away.addAll(silent);
-    }
+    return losing && latest.at - usefulAt < OUTAGE_MICROS;
   }
 
   /**
@@ -99,11 +52,9 @@ final class FenceWidth {
    *     partition
    * @param old the frontier is still before the repair began
    */
-  void observe(long frontierClock, Set<Integer> silent, boolean futile, boolean old, long now) {
+  void observe(long frontierClock, boolean futile, boolean old, long now) {
     var sighting = new Sighting(frontierClock, now);
     usefulAt = futile && usefulAt != 0 ? usefulAt : now;
-    countOutages(frontierClock > latest.frontierClock, silent, now);
-    futileAt = futile ? now : futileAt;
     movedAt = frontierClock > latest.frontierClock ? now : movedAt;
     if (longAgo.frontierClock == 0) {
       longAgo = sighting;

@@ -17,9 +17,16 @@ import java.util.function.BiPredicate;
  * @param holders by partition, why the frontier is no further
  */
 record Frontier(Position position, Map<Integer, String> holders) {
+  static final String DRAFTING = "is drafting";
+
   static Frontier without(Set<Integer> absent, Reports reports, Repair repair) {
     return without(
-        absent, reports, repair, repair.phase().isApplying(), (_, progress) -> progress.lowMark());
+        absent,
+        reports,
+        repair,
+        repair.phase().isApplying(),
+        DRAFTING,
+        (_, progress) -> progress.lowMark());
   }
 
   /** Leaves some partitions out, with all that they have sent and that is sent to them. */
@@ -28,6 +35,7 @@ record Frontier(Position position, Map<Integer, String> holders) {
       Reports reports,
       Repair repair,
       boolean applying,
+      String why,
       BiFunction<Integer, Report.Progress, Position> lowMark) {
     var least = new Least();
     for (int partition : reports.partitions()) {
@@ -46,7 +54,7 @@ record Frontier(Position position, Map<Integer, String> holders) {
           < repair.overtakenIn.getOrDefault(partition, 0L)) {
         least.offer(Position.START, partition, "is publishing another repair");
       }
-      least.offer(lowMark.apply(partition, progress), partition, "is drafting");
+      least.offer(lowMark.apply(partition, progress), partition, why);
       progress
           .sent()
           .forEach(
@@ -71,21 +79,29 @@ record Frontier(Position position, Map<Integer, String> holders) {
     return new Frontier(least.position, least.holders);
   }
 
-  /** Like an idle partition, one that rests under a seal gets more work only through a message. */
-  static boolean isAtRest(
+  /**
+   * It is at the end if all are at rest. Like an idle partition, one that rests under a seal gets
+   * more work only through a message.
+   *
+   * @param why what is said of one that does not
+   */
+  static Frontier ofAll(
       Set<Integer> absent,
       Reports reports,
       Repair repair,
+      String why,
       BiPredicate<Integer, Report.Progress> rests) {
     return without(
-            absent,
-            reports,
-            repair,
-            true,
-            (partition, progress) ->
-                rests.test(partition, progress) ? Position.END : Position.START)
-        .position
-        .equals(Position.END);
+        absent,
+        reports,
+        repair,
+        true,
+        why,
+        (partition, progress) -> rests.test(partition, progress) ? Position.END : Position.START);
+  }
+
+  boolean isAtEnd() {
+    return position.equals(Position.END);
   }
 
   private static final class Least {

@@ -117,7 +117,9 @@ final class OutageRounds {
     if (round == null) {
       return;
     }
-    frontier = Frontier.without(absent, reports, repair, true, this::lowMark).position();
+    frontier =
+        Frontier.without(absent, reports, repair, true, Frontier.DRAFTING, this::lowMark)
+            .position();
     backlog.observe(frontier, reports.furthestClock());
     outage = round.sealed() ? whileSealed(round, now) : whileUnsealed(round, now);
   }
@@ -137,8 +139,13 @@ final class OutageRounds {
 
   private Outage whileSealed(Outage round, long now) {
     boolean atRest =
-        Frontier.isAtRest(
-            round.absent(), reports, repair, (it, _) -> stageOf(it, round) == Outage.Stage.RESTS);
+        Frontier.ofAll(
+                round.absent(),
+                reports,
+                repair,
+                "",
+                (it, _) -> stageOf(it, round) == Outage.Stage.RESTS)
+            .isAtEnd();
     order = atRest ? order : 0;
     Outage.Clearance clearance = clear(round, atRest);
     if (clearance == null) {

@@ -19,8 +19,8 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this leader knows of one open epoch. Only whether it loses to live traffic is stored:
- * reports bring the rest back.
+ * What this leader knows of one open epoch. Reports bring it back to the next, but for the {@link
+ * StoredProgress}.
  */
 final class RepairProgress {
   /** A silent partition can also hold the frontier through another's low mark. */
@@ -46,6 +46,7 @@ final class RepairProgress {
   private Position issued = Position.START;
   private final OutageRounds rounds;
   private final Sealing sealing;
+  private final Turns turns;
 
   /** The silent partitions, if they hold the frontier, and the frontier of the others. */
   private Set<Integer> absent = Set.of();
@@ -58,29 +59,25 @@ final class RepairProgress {
   private final CatchUp everywhere = new CatchUp();
   private final CatchUp wherePresent = new CatchUp();
 
-  RepairProgress(
-      Repair repair,
-      RepairStore repairStore,
-      Reports reports,
-      Register<Long> losingEpoch,
-      OwedSwitches owed) {
+  RepairProgress(Repair repair, RepairStore repairStore, Reports reports, StoredProgress stored) {
     participants = new Participants(repair, repairStore.verdicts(), reports);
     if (repair.overtakes() && repair.phase().mayHavePublished()) {
       issued = Overtaking.DRAFTED;
     }
-    this.losingEpoch = losingEpoch;
+    losingEpoch = stored.losingEpoch();
     fenceWidth = new FenceWidth(losingEpoch.get() == repair.epoch());
     this.repair = repair;
     coordinatorState = repairStore.coordinatorState();
     briefs = new RulingSender(repair, repairStore);
     this.reports = reports;
-    sealing = new Sealing(repair, repairStore, reports);
+    sealing = new Sealing(repair, repairStore, reports, stored.seal());
+    turns = new Turns(stored.turns(), repair.epoch());
     rounds =
         new OutageRounds(
             reports.catalog(),
             reports,
             repair,
-            owed,
+            stored.owed(),
             () -> new RepairRange(repairStore).earliestClock(repair, reports.partitions()));
   }
 
@@ -128,18 +125,26 @@ final class RepairProgress {
             || computed.holders().keySet().stream()
                 .anyMatch(partition -> reports.isSilent(partition, now));
     boolean old = position.clock() < repair.createdMicros;
-    fenceWidth.observe(issued.clock(), reports.absent(now), futile, old, now);
+    fenceWidth.observe(issued.clock(), futile, old, now);
     if (fenceWidth.isLosing() != (losingEpoch.get() == repair.epoch())) {
       losingEpoch.set(fenceWidth.isLosing() ? repair.epoch() : 0);
     }
-    sealing.begin();
-    if (absent.isEmpty() || fenceWidth.isTakingTurns()) {
-      sealing.advance(issued, bystanders, fenceWidth, now);
+    seal(now);
+    issued = Position.max(issued, sealing.frontier());
+    return false;
+  }
+
+  private void seal(long now) {
+    turns.observe(absent, partition -> reports.isSilent(partition, now), now);
+    sealing.observe(issued);
+    sealing.finishIfAtRest(bystanders);
+    if (turns.areTaken(now)) {
+      sealing.sealForTurns(now);
+    } else if (absent.isEmpty()) {
+      sealing.sealWhenNear(issued, bystanders, fenceWidth.isWide(), now);
     } else {
       sealing.lift();
     }
-    issued = Position.max(issued, sealing.frontier());
-    return false;
   }
 
   /** The partitions that have kept an overtaker from ending for long, if all others are through. */
@@ -220,7 +225,8 @@ final class RepairProgress {
         : new RepairView.Outage(
             absent.stream().map(reports.catalog()::groupName).toList(),
             isRestDrafted(),
-            rounds.heldFields());
+            rounds.heldFields(),
+            sealing.isPending());
   }
 
   boolean isInLongOutage(long now) {
@@ -326,14 +332,30 @@ final class RepairProgress {
   Map<Integer, String> holders(long now) {
     var holders = new TreeMap<Integer, String>();
     if (state() != RepairView.State.PLANNED) {
-      computed
-          .holders()
+      reasons()
           .forEach(
               (partition, why) ->
                   holders.put(
                       partition, reports.isSilent(partition, now) ? "is silent, and " + why : why));
     }
     return holders;
+  }
+
+  /** Under a seal the low marks only follow the clocks, and so name nobody. */
+  private Map<Integer, String> reasons() {
+    if (sealing.isPending()) {
+      return sealing.unrested(bystanders).holders();
+    }
+    return sealing.isFinal()
+        ? Frontier.ofAll(
+                bystanders, reports, repair, "has yet to switch its keys", (_, it) -> it.isIdle())
+            .holders()
+        : computed.holders();
+  }
+
+  /** Null unless a seal waits for promises. */
+  @Nullable Long sealedAt() {
+    return sealing.isPending() ? sealing.sealedAt() : null;
   }
 
   Directive.Drive drive(int partition) {

@@ -7,6 +7,7 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
@@ -23,9 +24,12 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The latest report of each partition. Idle ones are stored, so that an outage holds nobody up. */
+/**
+ * The latest report of each partition. One that is idle or at rest under a seal is a promise, and
+ * is stored, so that it counts while its partition is down.
+ */
 final class Reports {
-  private static final long SILENT_MICROS = 600_000;
+  static final long SILENT_MICROS = 600_000;
   private static final long SAVE_MICROS = 100_000;
 
   /** One thread takes every report, and answers most with a directive. */
@@ -184,7 +188,7 @@ final class Reports {
       if (last != null && !report.reviews().hasSameSources(last.reviews())) {
         stored.put(partition, report);
       }
-      if (report.drafts().stream().anyMatch(draft -> draft.applying() && draft.isIdle())) {
+      if (report.drafts().stream().anyMatch(Report.Progress::isPromise)) {
         unsaved.add(partition);
       }
     }
@@ -206,11 +210,22 @@ final class Reports {
       for (int partition : unsaved) {
         Report report = Objects.requireNonNull(latest.get(partition));
         Report saved = stored.get(partition);
-        if (saved == null || !saved.drafts().equals(report.drafts())) {
+        if (saved == null || !promises(saved).equals(promises(report))) {
           stored.put(partition, report);
         }
       }
       unsaved.clear();
     }
+  }
+
+  /** The low mark of a partition that is at rest follows its clock, and is no news. */
+  private static List<Report.Progress> promises(Report report) {
+    return report.drafts().stream()
+        .map(
+            it ->
+                it.isPromise() && !it.isIdle()
+                    ? it.withLowMark(Position.START, it.restsUnder())
+                    : it)
+        .toList();
   }
 }

@@ -1,27 +1,63 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
+import dev.unpick.model.codec.Codec;
 import java.util.Set;
 
 /**
  * Decides when an attempt's keys may switch. Any live action that reads a wrong value could change
  * any key again. So all partitions first refuse such actions, and replay those that they have.
+ *
+ * <p>A report that one has done so is a promise, which holds until the seal is lifted. Both are
+ * stored, so a partition need not be up when the last one comes to rest, and nor need this leader.
  */
 final class Sealing {
+  /**
+   * How far one epoch has got.
+   *
+   * @param approvalClock no partition's clock was past this at the approval
+   * @param isPastApproval the frontier has passed that
+   * @param number of the last seal. No two have the same
+   * @param losses how many the coordinator knew of then. A lost history may have lifted the seal
+   */
+  record Seal(
+      long epoch,
+      long approvalClock,
+      boolean isPastApproval,
+      long number,
+      boolean holds,
+      long losses) {
+    static final Seal NONE = new Seal(0, 0, false, 0, false, 0);
+    static final Codec<Seal> CODEC = Codec.json(Seal.class);
+
+    Seal pastApproval() {
+      return new Seal(epoch, approvalClock, true, number, holds, losses);
+    }
+
+    Seal next(long knownLosses, long now) {
+      long next = Math.max(number + 1, now);
+      return new Seal(epoch, approvalClock, isPastApproval, next, true, knownLosses);
+    }
+
+    Seal lifted() {
+      return new Seal(epoch, approvalClock, isPastApproval, number, false, losses);
+    }
+  }
+
   private final Repair repair;
   private final RepairStore repairStore;
   private final Reports reports;
+  private final Register<Seal> stored;
   private LiveBacklog backlog = new LiveBacklog();
-  private long round;
-  private long approvalClock;
   private boolean drafted;
-  private boolean sealed;
 
-  Sealing(Repair repair, RepairStore repairStore, Reports reports) {
+  Sealing(Repair repair, RepairStore repairStore, Reports reports, Register<Seal> stored) {
     this.repair = repair;
     this.repairStore = repairStore;
     this.reports = reports;
+    this.stored = stored;
   }
 
   /** See {@link Directive.Drive#seal}. */
@@ -29,11 +65,28 @@ final class Sealing {
     if (!repair.phase().mayHavePublished()) {
       return Directive.Drive.PRIVATE;
     }
-    return isFinal() ? Directive.Drive.FINAL : sealed ? round : Directive.Drive.UNSEALED;
+    if (isFinal()) {
+      return Directive.Drive.FINAL;
+    }
+    return isPending() ? stored.get().number : Directive.Drive.UNSEALED;
   }
 
-  private boolean isFinal() {
+  boolean isFinal() {
     return repair.finalEpoch == repair.epoch();
+  }
+
+  /** Whether a seal holds, and waits for some partition's promise. */
+  boolean isPending() {
+    Seal seal = stored.get();
+    return seal.epoch == repair.epoch()
+        && seal.holds
+        && seal.losses == repairStore.coordinatorState().losses
+        && !isFinal();
+  }
+
+  /** A seal's number is the time at which it began, unless a clock has gone back. */
+  long sealedAt() {
+    return stored.get().number;
   }
 
   /** Whether all is drafted that came before the approval. */
@@ -49,34 +102,67 @@ final class Sealing {
     return isFinal() ? Position.before(repair.finalClock + 1) : Position.START;
   }
 
-  /** The repair has been approved by now. */
-  void begin() {
-    approvalClock = approvalClock == 0 ? reports.furthestClock() : approvalClock;
+  /** Call it in each step, once the repair has been approved. */
+  void observe(Position frontier) {
+    if (stored.get().epoch != repair.epoch() || stored.get().approvalClock == 0) {
+      stored.set(new Seal(repair.epoch(), reports.furthestClock(), false, 0, false, 0));
+    }
+    Seal seal = stored.get();
+    if (!seal.isPastApproval && seal.approvalClock != 0 && frontier.clock() > seal.approvalClock) {
+      stored.set(seal.pastApproval());
+    }
+  }
+
+  /** With every partition up, seals once the frontier is near the present. */
+  void sealWhenNear(Position frontier, Set<Integer> bystanders, boolean isFenceWide, long now) {
+    backlog.observe(frontier, reports.furthestClock());
+    drafted |= backlog.isReached();
+    // Behind a wide fence, writes wait already.
+    if (backlog.isReplayed() && (isFenceWide || isStaged(bystanders))) {
+      seal(now);
+    }
+  }
+
+  /** While partitions take turns, the frontier cannot reach the present. */
+  void sealForTurns(long now) {
+    if (stored.get().isPastApproval) {
+      drafted = true;
+      seal(now);
+    }
+  }
+
+  private void seal(long now) {
+    if (!isPending() && !isFinal()) {
+      stored.set(stored.get().next(repairStore.coordinatorState().losses, now));
+    }
   }
 
   /** Nothing can become final in an outage, so no write is to wait for that. */
   void lift() {
-    sealed = false;
+    if (isPending()) {
+      stored.set(stored.get().lifted());
+    }
     backlog = new LiveBacklog();
   }
 
-  /** Takes the next step, if the reports allow. */
-  void advance(Position frontier, Set<Integer> bystanders, FenceWidth fences, long now) {
-    backlog.observe(frontier, reports.furthestClock());
-    // While partitions take turns to be down, the frontier cannot reach the present.
-    boolean isNear =
-        fences.isTakingTurns() ? frontier.clock() > approvalClock : backlog.isReplayed();
-    drafted |= isNear || backlog.isReached();
-    // Behind a wide fence, writes wait already.
-    if (!sealed && isNear && (fences.isWide() || isStaged(bystanders))) {
-      sealed = true;
-      round = Math.max(round + 1, now);
-    }
-    if (sealed && !isFinal() && isAtRest(bystanders)) {
+  /** This is the commit point. */
+  void finishIfAtRest(Set<Integer> bystanders) {
+    if (isPending() && unrested(bystanders).isAtEnd()) {
       repair.finalEpoch = repair.epoch();
       repair.finalClock = reports.furthestClock();
       repairStore.save(repair);
     }
+  }
+
+  /** Its holders are the partitions whose promises the seal waits for. */
+  Frontier unrested(Set<Integer> bystanders) {
+    long number = stored.get().number;
+    return Frontier.ofAll(
+        bystanders,
+        reports,
+        repair,
+        "has yet to come to rest under the seal",
+        (_, it) -> it.isIdle() || it.restsUnder() == number);
   }
 
   /** Otherwise writes to a large key would wait for all of its entries. */
@@ -85,10 +171,5 @@ final class Sealing {
         .filter(it -> !bystanders.contains(it))
         .map(it -> reports.of(it, repair.epoch()))
         .allMatch(it -> it != null && (it.isIdle() || !it.staging()));
-  }
-
-  private boolean isAtRest(Set<Integer> bystanders) {
-    return Frontier.isAtRest(
-        bystanders, reports, repair, (_, it) -> it.isIdle() || it.restsUnder() == round);
   }
 }

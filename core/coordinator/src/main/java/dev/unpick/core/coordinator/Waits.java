@@ -31,6 +31,10 @@ record Waits(
       if (course != null) {
         String holders = describe(course.holders(now));
         waits.add(new OfRepair(repair.id, Wait.PROGRESS, seconds(course.movedAt(), now), holders));
+        Long sealedAt = course.sealedAt();
+        if (sealedAt != null) {
+          waits.add(new OfRepair(repair.id, Wait.SEAL, seconds(sealedAt, now), holders));
+        }
         RepairView.Outage outage = course.outage();
         if (outage != null) {
           String absent = outage.absent().stream().limit(HOLDERS_NAMED).collect(joining(", "));

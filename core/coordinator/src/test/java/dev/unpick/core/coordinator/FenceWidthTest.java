@@ -2,8 +2,6 @@ package dev.unpick.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FenceWidthTest {
@@ -12,7 +10,6 @@ class FenceWidthTest {
   private final FenceWidth fence = new FenceWidth(false);
   private long now = 1_000_000_000;
   private long frontier = 1;
-  private Set<Integer> silent = Set.of();
 
   /** Returns the share of the time for which fences were wide. */
   private double run(int seconds, double speed, boolean futile, boolean old) {
@@ -21,7 +18,7 @@ class FenceWidthTest {
     for (int step = 0; step < steps; step++) {
       now += STEP_MICROS;
       frontier += (long) (speed * STEP_MICROS);
-      fence.observe(frontier, silent, futile, old, now);
+      fence.observe(frontier, futile, old, now);
       up += fence.isWide() ? 1 : 0;
     }
     return (double) up / steps;
@@ -57,29 +54,6 @@ class FenceWidthTest {
     run(60, 0, true, false);
     run(3, 10, false, false);
     assertThat(fence.isLosing()).isFalse();
-  }
-
-  private void standStillWithout(List<Set<Integer>> turns) {
-    for (Set<Integer> each : turns) {
-      silent = each;
-      run(2, 0, true, false);
-    }
-  }
-
-  @Test
-  void turnsCountThoughTheFrontierStandsStill() {
-    standStillWithout(List.of(Set.of(1), Set.of(2), Set.of(1), Set.of(2)));
-
-    assertThat(fence.isTakingTurns()).isTrue();
-  }
-
-  @Test
-  void restartsBesideOneLongOutageAreNoTurns() {
-    for (int restart = 0; restart < 5; restart++) {
-      standStillWithout(List.of(Set.of(1, 2), Set.of(1)));
-    }
-
-    assertThat(fence.isTakingTurns()).isFalse();
   }
 
   @Test

@@ -146,7 +146,7 @@ public final class BacklogReport {
     long seconds = repair.seconds();
     switch (repair.waitsFor()) {
       case PROGRESS -> note(seconds, STALLED, name + " has not moved", repair.detail());
-      case OUTAGE -> {} // It has not moved either.
+      case OUTAGE, SEAL -> {} // It has not moved either.
       case TURN -> {} // The repair ahead is reported if it is stuck.
       case APPROVAL ->
           note(

@@ -105,8 +105,8 @@ final class LiveGuard {
 
   /**
    * Returns whether another partition may be given wrong cells. One that the coordinator does not
-   * wait for has to join first. An idle one refuses what has read them, which could take long in an
-   * outage, or while the repair is drafted.
+   * wait for has to join first. An idle one refuses what has read them, which could take long
+   * unless the repair is sealed.
    */
   boolean warned(int reader, RowRef row, long wrong) {
     if (wrong == 0 || !attempt.isActive()) {
@@ -122,9 +122,9 @@ final class LiveGuard {
         && (attempt.fence().seal().holds() || (attempt.overtakes() && attempt.isApplying()))) {
       return false;
     }
-    boolean isDrafting =
-        attempt.isApplying() && !attempt.overtakes() && attempt.fence().seal().isPrivate();
-    if (joins || isDrafting || publisher.partial().isCleared()) {
+    // Under a seal it has promised to send nothing of its own accord.
+    if (joins
+        || (attempt.isApplying() && !attempt.overtakes() && !attempt.fence().seal().holds())) {
       notices.wake(reader, row, Cells.first(wrong), frontier.get());
     }
     return true;

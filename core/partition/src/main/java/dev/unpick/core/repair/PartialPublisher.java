@@ -103,11 +103,6 @@ final class PartialPublisher {
     return was;
   }
 
-  /** Whether the cells that are wrong now may stay so until the outage ends. */
-  boolean isCleared() {
-    return outage != null && (outage.clearance() != null || seal.lastClearance() != null);
-  }
-
   /** Whether a call was sent between the last two seals, and no absent partition can change it. */
   boolean isFinal(Message.CallChange amendment) {
     Outage.Clearance last = seal.lastClearance();

@@ -112,18 +112,19 @@ public record Report(
       Position least = Sent.least(sent, peers);
       return least.equals(Position.END)
           ? this
-          : new Progress(
-              epoch,
-              rulings,
-              applying,
-              Position.min(lowMark, least),
-              sent,
-              received,
-              tally,
-              staging,
-              Directive.Drive.UNSEALED,
-              stage,
-              digests);
+          : withLowMark(Position.min(lowMark, least), Directive.Drive.UNSEALED);
+    }
+
+    public Progress withLowMark(Position mark, long seal) {
+      return new Progress(
+          epoch, rulings, applying, mark, sent, received, tally, staging, seal, stage, digests);
+    }
+
+    /** Whether only a message can give it work, for good or until its seal is lifted. */
+    public boolean isPromise() {
+      return applying
+          && (isIdle()
+              || (restsUnder > Directive.Drive.UNSEALED && restsUnder != Directive.Drive.FINAL));
     }
 
     /** Whether it has its rulings, and they have given it nothing to do so far. */
