@@ -58,6 +58,8 @@ What it may write is then held too. By induction, every action that the absent s
 **That one (761319728301): code that is deployed in the outage.** The argument says that a handler which the absent can call has its fields held under every key. A later release of that handler wrote a field that had switched. The absent service came back, its calls arrived ahead of their amendments, and they ran the new code.
 Such a call now relies on the absent, like one whose amendment has arrived. It must be callable in every stored reach, since whatever can still change lies in all of them. `DeployedInAnOutageTest` showed -7 for 1 before.
 
+Seed 930388681538 of the steady restarts had the other half. The absent service was redeployed to call more. It has no guard, since it took no part in the round, so its new call reached a handler outside the reach. Any call from a service that was absent now counts too.
+
 **The waits.** We traced three (24898271873, 767110397252, 761319726290), and they have one form. An action wrote a field that is out of reach together with one that is held, so both wait: no action is half repaired. A write then reads the first, which is known to be wrong, and may write or call outside the reach.
 
 | Option | |

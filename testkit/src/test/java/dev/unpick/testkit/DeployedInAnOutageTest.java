@@ -1,5 +1,7 @@
 package dev.unpick.testkit;
 
+import static dev.unpick.testkit.ShopAndBank.VISIT;
+import org.junit.jupiter.api.BeforeEach;
 import static dev.unpick.testkit.ShopAndBank.ACCOUNTS;
 import static dev.unpick.testkit.ShopAndBank.LIMIT;
 import static dev.unpick.testkit.ShopAndBank.MOVE;
@@ -20,7 +22,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A release may write more than the one under which fields have switched. */
+/** A release may write or call more than the one under which fields have switched. */
 final class DeployedInAnOutageTest {
   private static final int BANK = 2;
   private static final Handler<In> FIRST =
@@ -29,30 +31,66 @@ final class DeployedInAnOutageTest {
       Handler.of(MOVE, 2, (it, in) -> it.row(ORDERS, in.key()).set(VISITS, in.number()))
           .writes(VISITS);
 
-  private static Catalog catalog(Service.Builder shop) {
-    return new Catalog()
-        .add(shop.build(), 1)
-        .add(
-            Service.named("bank")
-                .tables(ACCOUNTS)
-                .handler(handler(SEIZE, ShopAndBank::seize).calls(MOVE))
-                .build(),
-            1);
+  private static Catalog catalog(Service.Builder shop, Service.Builder bank) {
+    return new Catalog().add(shop.build(), 1).add(bank.build(), 1);
+  }
+
+  private static Service.Builder bank() {
+    return Service.named("bank")
+        .tables(ACCOUNTS)
+        .handler(handler(SEIZE, ShopAndBank::seize).calls(MOVE));
   }
 
   private static Service.Builder shop() {
-    return Service.named("shop").tables(ORDERS).handler(FIRST);
+    return Service.named("shop")
+        .tables(ORDERS)
+        .handler(FIRST)
+        .handler(handler(VISIT, (it, in) -> it.row(ORDERS, in.key()).set(VISITS, in.number())).writes(VISITS));
   }
 
-  @Test
-  void aCallThatTheAbsentMayWithdrawWaits_ifItsNewCodeMayWriteWhatHasSwitched() {
-    TestCluster unpick = TestCluster.of(catalog(shop()), Settings.defaults("test"));
-    MemoryCluster cluster = unpick.cluster();
+  private final TestCluster unpick = TestCluster.of(catalog(shop(), bank()), Settings.defaults("test"));
+  private final MemoryCluster cluster = unpick.cluster();
+
+  @BeforeEach
+  void spoilBoth() {
     unpick.as("ann").insert(ACCOUNTS, "a", Map.of("limit", 0));
     unpick.as("ann").insert(ORDERS, "a", Map.of("visits", 1));
     unpick.as("bot").set(LIMIT, "a", 50L);
     unpick.as("bot").set(VISITS, "a", 9L);
     unpick.settleAfterEachWrite(false);
+  }
+
+  @Test
+  void aCallThatOnlyTheNewCodeOfTheAbsentMakesWaits_ifItMayWriteWhatHasSwitched() {
+    Handler<In> visit =
+        Handler.of(
+            SEIZE,
+            2,
+            (it, in) -> {
+              if (it.row(ACCOUNTS, in.key()).get(LIMIT) > 0) {
+                it.call("visit", VISIT, in);
+              }
+            });
+    Group bank = cluster.group(BANK);
+    bank.stop(0);
+    RepairView repair = unpick.startRevoking("bot");
+    cluster.timeline().runFor(Duration.ofSeconds(3));
+    cluster.deploy(catalog(shop(), bank().handler(visit.calls(VISIT))));
+    bank.holdRepair(true);
+    bank.start();
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+
+    unpick.as("ann").call(SEIZE, new In("a", 7));
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+
+    assertThat(unpick.get(VISITS, "a")).isEqualTo(1);
+    bank.holdRepair(false);
+    unpick.finish(repair);
+    assertThat(unpick.get(VISITS, "a")).isEqualTo(1);
+  }
+
+  @Test
+  void aCallThatTheAbsentMayWithdrawWaits_ifItsNewCodeMayWriteWhatHasSwitched() {
     Network.Hold calls = cluster.network().hold((from, to) -> from == BANK && to == 1);
     Network.Hold orders = cluster.network().hold((from, to) -> from + to == BANK && from != to);
     unpick.as("ann").call(SEIZE, new In("a", 7));
@@ -60,7 +98,7 @@ final class DeployedInAnOutageTest {
     cluster.timeline().runFor(Duration.ofSeconds(3));
     assertThat(unpick.get(VISITS, "a")).isEqualTo(1);
 
-    cluster.deploy(catalog(shop().handler(SECOND)));
+    cluster.deploy(catalog(shop().handler(SECOND), bank()));
     cluster.group(1).restart();
     cluster.timeline().runFor(Duration.ofSeconds(1));
     calls.release();

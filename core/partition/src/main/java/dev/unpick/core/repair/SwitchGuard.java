@@ -98,7 +98,7 @@ final class SwitchGuard {
       surveyed = surveyed == null ? flows() : surveyed;
       return;
     }
-    var limit = new Limit(absentIn(outage), clearance.reach());
+    var limit = new Limit(servicesOf(outage.absent()), clearance.reach());
     // An earlier one still bounds the calls, since others could reach what has switched under it.
     List<Limit> next =
         Stream.concat(
@@ -110,8 +110,8 @@ final class SwitchGuard {
     }
   }
 
-  private Set<String> absentIn(Outage outage) {
-    return outage.absent().stream()
+  private Set<String> servicesOf(Set<Integer> partitions) {
+    return partitions.stream()
         .filter(it -> it <= parts.catalog().partitionCount())
         .map(it -> parts.catalog().ofPartition(it).name())
         .collect(Collectors.toCollection(TreeSet::new));
@@ -184,7 +184,7 @@ final class SwitchGuard {
   /** Whether another seal could let a waiting action in, by a reach that knows of its reads. */
   boolean needsAnotherSeal(Action action, Run run, Outage outage) {
     Limit last = limits.get().getLast();
-    return !last.absent.equals(absentIn(outage))
+    return !last.absent.equals(servicesOf(outage.absent()))
         || last.isPassedBy(parts.service().name(), flowOf(action, run));
   }
 
@@ -199,11 +199,20 @@ final class SwitchGuard {
     }
   }
 
-  /** Such a call's handler was held under every key, but a later release of it may write more. */
+  /**
+   * What such a call could write was held under every key. But a later release of its handler may
+   * write more, and one of an absent service, which has no guard, may call more.
+   */
   private boolean mayBeAmended(Action action) {
-    return action.origin() instanceof Origin.Called
-        && limits.get().stream()
-            .allMatch(it -> it.reach.isCalled(parts.service().name(), action.handler()));
+    if (!(action.origin() instanceof Origin.Called call)) {
+      return false;
+    }
+    Set<String> source = servicesOf(Set.of(call.source()));
+    return limits.get().stream()
+        .allMatch(
+            it ->
+                it.absent.containsAll(source)
+                    || it.reach.isCalled(parts.service().name(), action.handler()));
   }
 
   /**
