@@ -347,7 +347,9 @@ final class Entry {
         return listing.repair;
       }
     }
-    if (!listings.isEmpty()) {
+    // What a later repair has handed to an effect without listing it is taken back on its account.
+    boolean wasHanded = held != null && !listings.isEmpty() && movedBy > listings.getLast().repair();
+    if (!listings.isEmpty() && !wasHanded) {
       return listings.getLast().repair();
     }
     return movedBy == 0 ? causedBy : movedBy;

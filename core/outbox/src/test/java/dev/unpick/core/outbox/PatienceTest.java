@@ -1,5 +1,7 @@
 package dev.unpick.core.outbox;
 
+import static dev.unpick.core.outbox.Rig.CHARGE;
+import java.util.Map;
 import static dev.unpick.core.outbox.Rig.MAIL;
 import static dev.unpick.core.outbox.Rig.effect;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +33,23 @@ class PatienceTest {
 
     assertThat(rig.soon()).isEmpty();
     assertThat(rig.view(id).cause()).isEqualTo(Cause.LATE);
+  }
+
+  @Test
+  void whatLaterRepairsHandToALateEffectIsTakenBackOnTheirAccounts() {
+    EffectId late = rig.request(null);
+    var wrong = List.of(rig.delivered(effect(CHARGE, "ann", "9")), rig.delivered(effect(CHARGE, "ann", "9")));
+    rig.after(Duration.ofDays(3));
+    rig.repair(late, effect(CHARGE, "ann", "5"));
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.view(late).cause()).isEqualTo(Cause.LATE);
+
+    for (EffectId each : wrong) {
+      rig.repair(each, null);
+      rig.answer(rig.next(), Outcome.done(""));
+    }
+
+    assertThat(rig.charged).isEqualTo(Map.of(2L, 1L, 3L, 1L));
   }
 
   @Test

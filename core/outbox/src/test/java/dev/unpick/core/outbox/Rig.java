@@ -221,10 +221,14 @@ final class Rig implements Outbox.Host {
     return attempts;
   }
 
+  /** By repair, how many moves it has claimed. */
+  final Map<Long, Long> charged = new HashMap<>();
+
   /** Does as a coordinator with no limits would. Returns whether anything was asked of it. */
   private boolean grantAll() {
     Map<Long, Claimed> asked = outbox.permits().asked();
     boolean hasMoves = !outbox.permits().moves().areCopied();
+    asked.forEach((payer, all) -> charged.put(payer, all.count()));
     outbox.permits().grant(Map.of(), Long.MAX_VALUE);
     asked.forEach((payer, all) -> outbox.permits().grant(Map.of(payer, all.number()), 0));
     return hasMoves || !asked.isEmpty();
