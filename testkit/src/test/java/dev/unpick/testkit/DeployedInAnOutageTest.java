@@ -1,13 +1,12 @@
 package dev.unpick.testkit;
 
-import static dev.unpick.testkit.ShopAndBank.VISIT;
-import org.junit.jupiter.api.BeforeEach;
 import static dev.unpick.testkit.ShopAndBank.ACCOUNTS;
 import static dev.unpick.testkit.ShopAndBank.LIMIT;
 import static dev.unpick.testkit.ShopAndBank.MOVE;
 import static dev.unpick.testkit.ShopAndBank.ORDERS;
 import static dev.unpick.testkit.ShopAndBank.SEIZE;
 import static dev.unpick.testkit.ShopAndBank.STOCK;
+import static dev.unpick.testkit.ShopAndBank.VISIT;
 import static dev.unpick.testkit.ShopAndBank.VISITS;
 import static dev.unpick.testkit.ShopAndBank.handler;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import dev.unpick.sdk.Service;
 import dev.unpick.testkit.ShopAndBank.In;
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A release may write or call more than the one under which fields have switched. */
@@ -45,10 +45,13 @@ final class DeployedInAnOutageTest {
     return Service.named("shop")
         .tables(ORDERS)
         .handler(FIRST)
-        .handler(handler(VISIT, (it, in) -> it.row(ORDERS, in.key()).set(VISITS, in.number())).writes(VISITS));
+        .handler(
+            handler(VISIT, (it, in) -> it.row(ORDERS, in.key()).set(VISITS, in.number()))
+                .writes(VISITS));
   }
 
-  private final TestCluster unpick = TestCluster.of(catalog(shop(), bank()), Settings.defaults("test"));
+  private final TestCluster unpick =
+      TestCluster.of(catalog(shop(), bank()), Settings.defaults("test"));
   private final MemoryCluster cluster = unpick.cluster();
 
   @BeforeEach

@@ -348,7 +348,8 @@ final class Entry {
       }
     }
     // What a later repair has handed to an effect without listing it is taken back on its account.
-    boolean wasHanded = held != null && !listings.isEmpty() && movedBy > listings.getLast().repair();
+    boolean wasHanded =
+        held != null && !listings.isEmpty() && movedBy > listings.getLast().repair();
     if (!listings.isEmpty() && !wasHanded) {
       return listings.getLast().repair();
     }

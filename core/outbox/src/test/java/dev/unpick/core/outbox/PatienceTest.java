@@ -1,7 +1,6 @@
 package dev.unpick.core.outbox;
 
 import static dev.unpick.core.outbox.Rig.CHARGE;
-import java.util.Map;
 import static dev.unpick.core.outbox.Rig.MAIL;
 import static dev.unpick.core.outbox.Rig.effect;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** What may be done unasked depends on how long ago its grounds were given. */
@@ -38,7 +38,9 @@ class PatienceTest {
   @Test
   void whatLaterRepairsHandToALateEffectIsTakenBackOnTheirAccounts() {
     EffectId late = rig.request(null);
-    var wrong = List.of(rig.delivered(effect(CHARGE, "ann", "9")), rig.delivered(effect(CHARGE, "ann", "9")));
+    var wrong =
+        List.of(
+            rig.delivered(effect(CHARGE, "ann", "9")), rig.delivered(effect(CHARGE, "ann", "9")));
     rig.after(Duration.ofDays(3));
     rig.repair(late, effect(CHARGE, "ann", "5"));
     assertThat(rig.soon()).isEmpty();
