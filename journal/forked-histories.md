@@ -66,7 +66,8 @@ A choice first tells the losers that they have lost, or they would halt the winn
 **Written out first.** Before any winner resumes, each loser finds its last shared action by a binary search over the winner's best log, and syncs a file of all that follow. `--dry-run` does only that, so the operator can see both prices.
 Orders and repairs' steps need a store that has applied its whole log, so `replica dropped` still lists those afterwards, from the kept folder.
 
-**Steps on both sides** ([N2613](bugs/N2613-dropped-omits-repairs.md)). The plan was to compare steps by key. But the same key on both sides is the worst case at a receiver that does not deduplicate. So a step counts as shared only if its repair had ended by the last shared action.
+**Steps on both sides** ([N2613](bugs/N2613-dropped-omits-repairs.md)). The plan was to compare steps by key. But the same key on both sides is the worst case at a receiver that does not deduplicate. So a step counted as shared only if its repair had ended by the last shared action. That still hid a step which such a repair took later, as when both sides answered one decision.
+Each repaired effect now notes its partition's clock at its last attempt, and is listed unless that is before the last shared action. An effect that an earlier release last sent has no such value, and goes by its repair's end.
 
 **Restores** ([N2610](bugs/N2610-left-out-nodes-spoil-the-backup.md)). A time at which the backup shows two histories needs `--side`. Following the later choice was not built: the backup has no record of it, and a fork may never have been settled. The side is part of the ticket and of the restored cluster's parent.
 A first version took a group for forked only if both sides vouched for that very time. On real nodes an election left a gap in one side's chain, and `--side left-out` got the other side's coordinator. Now that time is refused.

@@ -6,4 +6,4 @@
 - **Fix:** It applies the kept log to the kept store, without saving that. It then also lists each order, entry of the audit trail and repaired effect that the cluster lacks, or has with another outcome.
 - **Test:** `ChosenHistoryTest.theLosersOrdersAreListed_andWhatItsRepairsSent`, seen to fail.
 - **Cost:** The file has three more kinds of line. The command holds the cluster's listing of that partition's repaired effects in memory.
-- **What stays:** A step that both sides took under one repair's number is now [listed](../forked-histories.md#both-sides-stop), unless that repair had ended before the fork, as when a decision was answered on both.
+- **Since:** A step that both sides took under one repair's number is now [listed](../forked-histories.md#both-sides-stop). So is one of a repair that had ended before the fork (`soIsOneOfARepairThatHadEndedBeforeTheFork`).

@@ -2,11 +2,13 @@ package dev.unpick.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.node.Node;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Service;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,13 +35,21 @@ class ChosenHistoryTest extends InProcessCafe {
 
   private final Queue<Long> wired = new ConcurrentLinkedQueue<>();
   private final Map<String, Node> nodes = new HashMap<>();
+  private volatile boolean refusesRefunds;
   private final Service service =
       Service.named("pay")
           .effect(WIRE)
-          .handler(Handler.of(BANK, 1, (_, sum) -> wired.add(sum.cents)).internal())
+          .handler(Handler.of(BANK, 1, (_, sum) -> book(sum)).internal())
           .handler(Handler.of(endpoint("wire"), 1, (it, sum) -> it.effect("w", WIRE, sum.to, sum)))
           .handler(Handler.answering(endpoint("number"), 1, (it, _) -> it.serial("bills", "n")))
           .build();
+
+  private void book(Sum sum) {
+    if (refusesRefunds && sum.cents < 0) {
+      throw new Rejection("No refunds today");
+    }
+    wired.add(sum.cents);
+  }
 
   private static Endpoint<Sum> endpoint(String handler) {
     return new Endpoint<>("pay", handler, Sum.class, "to");
@@ -143,8 +153,50 @@ class ChosenHistoryTest extends InProcessCafe {
     assertThat(dropped(1)).contains("\"reference\":\"payee500\"");
   }
 
+  @Test
+  void soIsOneOfARepairThatHadEndedBeforeTheFork() throws Exception {
+    wire(500, "--as=bot");
+    refusesRefunds = true;
+    revoke("bot");
+    while (!repeat("decision", "list").toString().contains("refused")) {
+      Thread.sleep(100);
+    }
+    refusesRefunds = false;
+    number();
+    down("n1");
+    number();
+    down("n2");
+    resume();
+    refundAgain();
+    down("n3");
+    up("n1", "n2");
+    number();
+    refundAgain();
+    up("n3");
+    choose("n2", "n3");
+
+    assertThat(wired).containsExactly(500L, -500L, -500L);
+    assertThat(dropped(1)).contains("\"reference\":\"payee500\"");
+  }
+
   private void revokeAndSettle(String agent) throws InterruptedException {
     revoke(agent);
+    awaitSettled();
+  }
+
+  private void refundAgain() throws InterruptedException {
+    int before = wired.size();
+    while (wired.size() == before) {
+      for (JsonNode group : repeat("decision", "list").json().path("groups")) {
+        String id = "--group=" + group.get("id").asText();
+        String seen = "--seen=" + group.get("seen").asText();
+        run(cluster, "decision", "resolve", "--outcome=send", id, seen, "--reason=Open again");
+      }
+    }
+    awaitSettled();
+  }
+
+  private void awaitSettled() throws InterruptedException {
     while (!exits(0, "repair", "show", "1").findValue("settled").asBoolean()) {
       Thread.sleep(100);
     }

@@ -75,6 +75,7 @@ class TerminalTest {
         List.of(),
         null,
         null,
+        null,
         null);
   }
 

@@ -21,8 +21,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One replicated group: a committed log, at most one leader that can extend it, and its faults. */
@@ -302,6 +305,43 @@ public final class Group {
     cluster.timeline().after(TimeUnit.MICROSECONDS.convert(unaware), findOut);
   }
 
+  /** The log of a leader that was replaced: what was committed then, and what it has added. */
+  public final class StrayLog {
+    private final Point point = Group.this.point();
+    private final @Nullable Leader author = leader;
+
+    private StrayLog() {}
+
+    public Point point() {
+      return point;
+    }
+
+    /** Whether it has an action at a position that the group has since given to another. */
+    public boolean collides() {
+      Set<Long> taken = clocksOf(log.stream().skip(point.batches)).collect(Collectors.toSet());
+      return clocksOf(proposalsOf(author).stream()).anyMatch(taken::contains);
+    }
+
+    private static Stream<Long> clocksOf(Stream<Batch> batches) {
+      return batches.flatMap(batch -> batch.records().stream()).map(Batch.Append::clock);
+    }
+
+    /** Call it after {@link #resumeFrom} its point. A resume commits all that its survivor has. */
+    public void commitTheRest() {
+      proposalsOf(author).forEach(Group.this::commit);
+    }
+  }
+
+  /** The same as {@link #depose}, but only clients reach the old leader, whose replica is kept. */
+  public StrayLog strand(Duration unaware) {
+    var stray = new StrayLog();
+    depose(0, unaware);
+    if (stray.author != null) {
+      stray.author.cutOff();
+    }
+    return stray;
+  }
+
   /** While held, the leader executes ahead, but nothing commits and so nothing gets out. */
   public void holdCommits(boolean held) {
     commitsHeld = held;
@@ -317,6 +357,10 @@ public final class Group {
 
   /** The batches that the leader has proposed and that are not committed, oldest first. */
   public List<Batch> proposals() {
+    return proposalsOf(leader);
+  }
+
+  private static List<Batch> proposalsOf(@Nullable Leader leader) {
     return leader == null
         ? List.of()
         : leader.uncommitted().stream().map(Ready::batch).filter(Objects::nonNull).toList();

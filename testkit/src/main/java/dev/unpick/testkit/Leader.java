@@ -27,6 +27,7 @@ final class Leader {
   private boolean turnDue;
   private boolean commitDue;
   private boolean deposed;
+  private boolean isCutOff;
   private boolean ended;
 
   Leader(MemoryCluster cluster, Group group, Catalog catalog, Function<Workers, Machine> open) {
@@ -45,8 +46,14 @@ final class Leader {
   }
 
   void receive(byte[] message) {
-    machine.receive(message, group.wallClock());
-    turnLater();
+    if (!isCutOff) {
+      machine.receive(message, group.wallClock());
+      turnLater();
+    }
+  }
+
+  void cutOff() {
+    isCutOff = true;
   }
 
   /** What it has proposed and not seen committed, oldest first. */

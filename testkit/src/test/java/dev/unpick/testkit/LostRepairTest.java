@@ -81,6 +81,25 @@ final class LostRepairTest {
   }
 
   @Test
+  void whyNamesTheOrderThatARedoHasCarriedOut() {
+    shop.sell("other", "c");
+    Group.Point point = shop.till.point();
+    long repair = unpick.revoke("bot").id();
+    unpick.revoke("other");
+    var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
+    ActionId sale =
+        inspector.effects(repair, EffectFilter.PUBLISHED, Paging.first(99)).items().stream()
+            .filter(it -> "bot".equals(it.action().principal()))
+            .map(it -> it.action().id())
+            .findFirst()
+            .orElseThrow();
+
+    resume(shop.till, point);
+
+    assertThat(inspector.why(sale, null).ruling()).contains(" revoked bot: ");
+  }
+
+  @Test
   void alsoIfItHadPublishedAllOfItsPart() {
     var points = new ArrayList<Group.Point>();
     unpick

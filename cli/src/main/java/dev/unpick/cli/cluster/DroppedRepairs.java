@@ -57,8 +57,10 @@ record DroppedRepairs(KeptReplica kept, Connection cluster, long sharedMicros) {
   void forEachEffect(Consumer<Object> lines) {
     var shared = new HashMap<Long, Set<String>>();
     kept.forEachRepairedEffect(
-        it -> {
-          if (!shared.computeIfAbsent(it.repair(), this::outcomesOf).remove(outcome(it))) {
+        (it, attemptedClock) -> {
+          // The same outcome proves nothing of a step after the fork: both sides may have taken it.
+          if (attemptedClock >= sharedMicros
+              || !shared.computeIfAbsent(it.repair(), this::outcomesOf).remove(outcome(it))) {
             lines.accept(
                 new EffectLine(
                     it.repair(),

@@ -50,6 +50,7 @@ class ShownPlansTest {
         List.of(),
         null,
         null,
+        null,
         null);
   }
 

@@ -1,6 +1,7 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.coordinator.CoordinatorArchive;
+import dev.unpick.core.link.Envelope;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
@@ -41,6 +42,10 @@ final class Losses implements Checker, LostHistory {
   private final Map<Integer, Long> firstSince = new HashMap<>();
   private final Map<EffectId, Set<Run.Effect>> everRight = new LinkedHashMap<>();
   private final Set<Integer> resumed = new HashSet<>();
+
+  /** What these commit is the end of their survivor's log. */
+  private final Set<Integer> halted = new HashSet<>();
+
   final LostRevisions revisions = new LostRevisions();
   private final Supplier<Store> coordinator;
   private boolean restored;
@@ -55,7 +60,9 @@ final class Losses implements Checker, LostHistory {
       Action action = HistoryCodec.ACTION.decode(append.bytes());
       require(
           !lost.contains(action.position()), () -> "A lost action had the position of " + action);
-      firstSince.putIfAbsent(partition, action.position().clock());
+      if (!halted.contains(partition)) {
+        firstSince.putIfAbsent(partition, action.position().clock());
+      }
       note(partition, Revised.never(action));
     }
     for (Batch.Put put : batch.puts()) {
@@ -65,6 +72,11 @@ final class Losses implements Checker, LostHistory {
         note(partition, HistoryCodec.REVISED.decode(value));
       }
     }
+  }
+
+  @Override
+  public void sent(int from, int to, Envelope envelope) {
+    halted.remove(from);
   }
 
   private void note(int partition, Revised action) {
@@ -81,6 +93,7 @@ final class Losses implements Checker, LostHistory {
   @Override
   public void wentBack(int group, long lastClock) {
     resumed.add(group);
+    halted.add(group);
     lastKept.merge(group, lastClock, Math::min);
     firstSince.remove(group);
     var gone = new TreeSet<Position>();

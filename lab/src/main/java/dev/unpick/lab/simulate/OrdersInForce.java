@@ -1,5 +1,7 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.PrincipalState.InForce;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
@@ -24,15 +26,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * The orders that count once the coordinator has been resumed, from what the simulator saw it
  * publish in any history. A repair that had ended stands, though its record is lost, and one that
- * never began to publish does not.
+ * never began to publish does not. What a repair orders about principals also stands if any
+ * partition still has a revision of it.
  *
- * <p>Nothing is promised of a lost repair that was cut short, or of which partitions may have lost
- * a part. So the stores say what holds for just the principals and actions that it was about.
+ * <p>The rest of a lost repair that was cut short, or of which partitions may have lost a part, may
+ * or may not hold. So the stores say what does, for just the principals and actions that it was
+ * about. Even there no other repair's revocation may be dropped or revived.
  */
 final class OrdersInForce {
   /** A repair that has begun to publish. */
@@ -113,7 +118,13 @@ final class OrdersInForce {
   Oracle oracle(Catalog catalog) {
     List<Published> cutShort = published.stream().filter(this::mayBePartial).toList();
     var openPrincipals = new TreeSet<String>();
-    cutShort.stream().flatMap(Published::principals).forEach(openPrincipals::add);
+    Set<Long> revising = revisingRepairs();
+    List<Published> unsure =
+        cutShort.stream()
+            .filter(it -> hasNamesake(it) || !revising.contains(it.view.id()))
+            .toList();
+    unsure.stream().flatMap(Published::principals).forEach(openPrincipals::add);
+    openPrincipals.forEach(it -> checkBounds(it, unsure));
     var openActions = new HashSet<Position>();
     for (Published repair : published) {
       if (cutShort.contains(repair)
@@ -130,7 +141,7 @@ final class OrdersInForce {
       views.put(repair.id(), done(repair.id(), ++order, List.of(), List.of()));
     }
     for (Published repair : published) {
-      if (repair.isDone() && !cutShort.contains(repair)) {
+      if ((repair.isDone() || repair.lost) && !unsure.contains(repair)) {
         var rulings = new ArrayList<>(repair.view.rulings());
         rulings.removeIf(
             it -> it instanceof Ruling.OnPrincipal on && openPrincipals.contains(on.principal()));
@@ -151,10 +162,68 @@ final class OrdersInForce {
   }
 
   private boolean mayBePartial(Published repair) {
-    return repair.lost
-        && (!repair.isDone()
-            || partitionsWentBack
-            || published.stream().filter(it -> it.view.id() == repair.view.id()).count() > 1);
+    return repair.lost && (!repair.isDone() || partitionsWentBack || hasNamesake(repair));
+  }
+
+  private boolean hasNamesake(Published repair) {
+    return published.stream().filter(it -> it.view.id() == repair.view.id()).count() > 1;
+  }
+
+  private Set<Long> revisingRepairs() {
+    var ids = new HashSet<Long>();
+    for (MemoryStore store : replicas.stores()) {
+      new Archive(store).forEachRevised(it -> it.revisions().forEach(one -> ids.add(one.repair())));
+    }
+    return ids;
+  }
+
+  /** What is stored lies between what the unsure repairs would leave if all or none stood. */
+  private void checkBounds(String principal, List<Published> unsure) {
+    var must = new TreeSet<Long>();
+    var may = new HashMap<Long, Published>();
+    var ever = new HashMap<Long, Published>();
+    for (Published repair : published) {
+      boolean stands = repair.isDone() && !unsure.contains(repair);
+      for (Ruling ruling : repair.view.rulings()) {
+        if (!(ruling instanceof Ruling.OnPrincipal on) || !on.principal().equals(principal)) {
+          continue;
+        }
+        // Where two histories have ruled on one principal, the stricter wins.
+        Predicate<Published> isEnded = it -> stands && (!it.lost || repair.lost);
+        switch (on) {
+          case Ruling.Revoke _ -> {
+            may.put(repair.view.id(), repair);
+            ever.putAll(may);
+            if (stands) {
+              must.add(repair.view.id());
+            }
+          }
+          case Ruling.Reinstate _ -> {
+            must.clear();
+            may.values().removeIf(isEnded);
+          }
+          case Ruling.Retract(_, long stopped) -> {
+            must.remove(stopped);
+            may.computeIfPresent(stopped, (_, it) -> isEnded.test(it) ? null : it);
+          }
+          case Ruling.Restore _ -> may.putAll(ever);
+          case Ruling.Unblock _ -> {}
+        }
+      }
+    }
+    List<Long> stored = stateOf(principal).inForce().stream().map(InForce::repair).toList();
+    if (!stored.containsAll(must) || !may.keySet().containsAll(stored)) {
+      throw new Violation(
+          StateEqualsSerialReplay.class,
+          "%s is revoked by %s, but must be by %s and may be by %s%s"
+              .formatted(principal, stored, must, may.keySet(), repairs));
+    }
+  }
+
+  private PrincipalState stateOf(String principal) {
+    return new RevocationLog(new Staging(cluster.coordinator().store(), 0, 1))
+        .current()
+        .of(principal);
   }
 
   /** A later order about a lost repair, or about its author, cannot find its verdicts. */
@@ -179,10 +248,7 @@ final class OrdersInForce {
   }
 
   private List<Ruling> storedRevocations(Set<String> principals) {
-    var log = new RevocationLog(new Staging(cluster.coordinator().store(), 0, 1));
-    return principals.stream()
-        .<Ruling>flatMap(it -> log.current().of(it).revocations().stream())
-        .toList();
+    return principals.stream().<Ruling>flatMap(it -> stateOf(it).revocations().stream()).toList();
   }
 
   private List<GivenOrder> storedVerdicts(Set<Position> actions) {
@@ -230,6 +296,7 @@ final class OrdersInForce {
         null,
         null,
         List.of(),
+        null,
         null,
         null,
         null);

@@ -63,8 +63,29 @@ final class Setbacks {
         victims.add(group);
       }
     }
-    victims.forEach(
-        group -> takeBack(group, () -> group.resumeFrom(pasts.rewind(group, earlier()))));
+    victims.forEach(this::resume);
+  }
+
+  /** The survivor is a follower that lags, or a leader that was cut off and went on alone. */
+  private void resume(Group group) {
+    long lost = earlier();
+    if (!features.contains(Feature.DEPOSED_LEADERS) || !group.isUp()) {
+      takeBack(group, () -> group.resumeFrom(pasts.rewind(group, lost)));
+      return;
+    }
+    long parted = cluster.timeline().now();
+    Group.StrayLog stray = group.strand(Duration.ofSeconds(1));
+    later(
+        parted - lost,
+        () -> {
+          var _ = pasts.rewind(group, parted);
+          // The checkers know an action by its position.
+          boolean keepsTheRest = !stray.collides();
+          takeBack(group, () -> group.resumeFrom(stray.point()));
+          if (keepsTheRest) {
+            stray.commitTheRest();
+          }
+        });
   }
 
   /** Every node stops, so no message from before outlives it. */

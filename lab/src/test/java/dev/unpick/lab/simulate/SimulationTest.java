@@ -2,22 +2,17 @@ package dev.unpick.lab.simulate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.testsupport.KnownBug;
 import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class SimulationTest {
-  /** The coordinator loses a repair that it has just ended, and the redo takes that back. */
-  private static final long LOST_END = 76;
-
   @Test
   void aQuickRunKeepsEveryPromise() {
     Campaign.Result result =
         new Campaign(1, 150, 3).run(Runtime.getRuntime().availableProcessors(), _ -> {});
 
-    assertThat(result.failed()).allMatch(it -> it.seed() == LOST_END);
-    KnownBug.stillBreaks(() -> assertThat(result.failed()).isEmpty());
+    assertThat(result.failed()).isEmpty();
     assertThat(result.covered().changedActions()).isGreaterThan(1000);
     assertThat(result.covered().decisions()).isPositive();
     assertThat(result.covered().faults()).isPositive();

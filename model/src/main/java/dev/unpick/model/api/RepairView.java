@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param secondApproval why it takes two operators, while it is a plan that lacks them
  * @param withheldBefore the repairs whose outside effects awaited approval when it was drafted.
  *     Null if that is not on record
+ * @param redone the earlier repairs that it does again after a loss, oldest first. Null if none
  */
 public record RepairView(
     long id,
@@ -63,7 +64,8 @@ public record RepairView(
     List<Long> followUps,
     @Nullable String secondApproval,
     @Nullable NextSteps next,
-    @Nullable List<Long> withheldBefore) {
+    @Nullable List<Long> withheldBefore,
+    @Nullable List<Long> redone) {
 
   public RepairView {
     followUps = Objects.requireNonNullElse(followUps, List.of()); // Earlier exports lack it.
@@ -174,7 +176,8 @@ public record RepairView(
         followUps,
         secondApproval,
         next,
-        withheldBefore);
+        withheldBefore,
+        redone);
   }
 
   /** A repair's stage. */

@@ -75,8 +75,8 @@ public final class KeptReplica implements DroppedActions.Source, AutoCloseable {
     return new Archive(store).actions(clock, limit);
   }
 
-  /** Once for each repair that lists it. */
-  public void forEachRepairedEffect(Consumer<OutsideEffect> visitor) {
+  /** Once for each repair that lists it, with the clock value of its last attempt. */
+  public void forEachRepairedEffect(ObjLongConsumer<OutsideEffect> visitor) {
     if (group != Catalog.COORDINATOR) {
       StoredEffects.forEach(store, visitor);
     }

@@ -3,6 +3,7 @@ package dev.unpick.testkit.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Query;
@@ -16,6 +17,7 @@ import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,9 +26,11 @@ final class UnblockTest {
   private final Depot depot = new Depot();
   private final TestCluster unpick = depot.unpick;
 
-  private static boolean changesBlocks(Batch batch) {
+  private static boolean unblocks(Batch batch) {
     return batch.puts().stream()
-        .anyMatch(put -> put.space() == Spaces.META && put.key()[0] == Tables.Meta.REVOCATION_LOG);
+        .filter(put -> put.space() == Spaces.META && put.key()[0] == Tables.Meta.REVOCATION_LOG)
+        .map(put -> RevocationLog.Change.CODEC.decode(Objects.requireNonNull(put.value())))
+        .anyMatch(change -> change.states().stream().anyMatch(it -> !it.isBlocked()));
   }
 
   private List<Backlogs.OfRepair> waits() {
@@ -44,7 +48,7 @@ final class UnblockTest {
         .cluster()
         .onCommit(
             (group, batch) -> {
-              if (group == Catalog.COORDINATOR && changesBlocks(batch)) {
+              if (group == Catalog.COORDINATOR && unblocks(batch)) {
                 holds.add(unpick.cluster().network().hold((from, _) -> from == group));
               }
             });

@@ -54,7 +54,7 @@ final class Accounts {
                 waiting.addAll(request.askers);
                 return;
               }
-              LostOrders.noteClaim(repairStore, payer, now);
+              LostOrders.notePublished(repairStore, payer, now);
               endIfLapsed(payer, request, now);
               RepairView.Total total = request.total();
               if (covers(payer, total)) {

@@ -34,23 +34,26 @@ final class BlockWatch {
     }
   }
 
-  void confirmUnblockings() {
-    for (Repair repair : repairStore.active(it -> it.unblockVersion != 0)) {
-      if (stillBlocking(repair).isEmpty()) {
+  void confirmEnds() {
+    for (Repair repair : repairStore.active(Repair::isUnconfirmed)) {
+      if (unconfirmedIn(repair).isEmpty()) {
         repair.unblockVersion = 0;
+        repair.patchesUnconfirmed = false;
         repairStore.save(repair);
       }
     }
   }
 
-  /** The partitions that may still refuse a principal whom a repair has let in, and why. */
-  Map<Integer, String> stillBlocking(Repair repair) {
+  /** The partitions that may still refuse whom a repair has let in, or lack its patch, and why. */
+  Map<Integer, String> unconfirmedIn(Repair repair) {
     var reasons = new TreeMap<Integer, String>();
-    for (int partition : repair.unblockVersion == 0 ? List.<Integer>of() : reports.partitions()) {
+    for (int partition : repair.isUnconfirmed() ? reports.partitions() : List.<Integer>of()) {
       Report report = reports.of(partition);
-      if (report == null || report.blockVersion() < repair.unblockVersion) {
+      if (repair.patchesUnconfirmed && (report == null || report.lastDone() < repair.epoch())) {
+        reasons.put(partition, "has not confirmed the patch");
+      } else if (report == null || report.blockVersion() < repair.unblockVersion) {
         reasons.put(partition, "has not confirmed the unblocking");
-      } else if (report.databaseLags()) {
+      } else if (repair.unblockVersion != 0 && report.databaseLags()) {
         reasons.put(partition, "has not heard from its adapter");
       }
     }

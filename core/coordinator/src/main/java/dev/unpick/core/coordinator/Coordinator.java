@@ -308,7 +308,7 @@ public final class Coordinator implements Machine {
       second.review(repair, course, now);
     }
     outdated.discardContradicted(now);
-    blocks.confirmUnblockings();
+    blocks.confirmEnds();
     redos.release();
     new Relapses(repairStore).releasePublished(second, now);
     accounts.run(now);
@@ -344,6 +344,8 @@ public final class Coordinator implements Machine {
       }
       repairStore.frontierIssued(repair);
     }
+    // With nothing to publish, it would otherwise end before any partition could vouch for it.
+    published &= reports.haveCopied(repair.pendingVersion);
     boolean waits =
         course.needsApproval()
             || (repair.phase().isApplying()

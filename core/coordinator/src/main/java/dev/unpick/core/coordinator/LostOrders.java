@@ -10,6 +10,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -36,7 +37,7 @@ final class LostOrders {
   private boolean recorded;
 
   /** Withheld here, and approved or taken back in the lost history. */
-  private List<Repair> letGo = List.of();
+  private final Set<Repair> letGo = new LinkedHashSet<>();
 
   LostOrders(RepairStore repairStore, Report report, Lineage.Footing footing, long now) {
     this.repairStore = repairStore;
@@ -57,14 +58,14 @@ final class LostOrders {
         .forEach(draft -> publishing.add(draft.epoch()));
     boolean published = theirs.lastDone() > repairStore.coordinatorState().lastDone;
     report.withheld().forEach(this::keepWithheld);
-    letGo =
+    letGo.addAll(
         repairStore.active(
             it ->
                 it.phase() == Phase.WITHHELD
                     && it.attempt != null
                     && it.id <= footing.obeyed().mark()
                     && it.epoch() < theirs.lastDone()
-                    && !report.withheld().contains(it.id));
+                    && !report.withheld().contains(it.id)));
     for (Repair repair : repairStore.open()) {
       if (repair.id <= footing.obeyed().mark()) {
         repair.mayHaveRunBefore = true;
@@ -114,27 +115,51 @@ final class LostOrders {
     if (goesOn || repair.endedBefore || report.withheld().contains(repair.id)) {
       return;
     }
-    repair.record("lost", AUTHOR, now);
-    noted.add(repair.id);
+    boolean shared = repair.attempt != null && repair.epoch() <= common.lastEpoch();
+    if (repair.phase() == Phase.PLAN && shared && footing.standing().lastDone() < repair.epoch()) {
+      note(repair);
+      repairStore.discard(repair);
+      return;
+    }
+    countAsEnded(repair);
+    if (!repair.phase().mayHavePublished() && repair.attempt != null && !shared) {
+      repairStore.redraft(repair); // Partitions may have been briefed with what it no longer does.
+    }
+  }
+
+  /** The revocation log has what it did. One that is approved here is published again. */
+  private void countAsEnded(Repair repair) {
+    note(repair);
     if (repair.phase().isApproved()) {
       repair.endedBefore = true;
       repairStore.save(repair);
-      if (!repair.phase().mayHavePublished()
-          && repair.attempt != null
-          && repair.epoch() > common.lastEpoch()) {
-        repairStore.redraft(
-            repair); // Partitions may have been briefed with what it no longer does.
-      }
-    } else if (repair.attempt != null
-        && footing.standing().lastDone() < repair.epoch()
-        && repair.epoch() <= common.lastEpoch()) {
-      repairStore.discard(repair);
     } else {
       repair.attempt = null;
       repair.withheldBefore = null;
       repair.outsideLimit = 0L;
       repair.doneMicros = now;
       repairStore.move(repair, Phase.DONE);
+    }
+  }
+
+  private void note(Repair repair) {
+    if (!repair.orders.getLast().command().equals("lost")) {
+      repair.record("lost", AUTHOR, now);
+    }
+    if (!noted.contains(repair.id)) {
+      noted.add(repair.id);
+    }
+  }
+
+  /** It had begun to publish, so the redo finishes it. */
+  private void finish(LostRevocations.Cut cut) {
+    recordUpTo(cut.repair());
+    Repair repair = repairStore.findOrThrow(cut.repair());
+    if (repair.createdMicros == cut.createdMicros() && repair.phase().isOpen()) {
+      repair.mayHaveRunBefore = true;
+      countAsEnded(repair);
+    } else {
+      notePublished(repairStore, repair, now);
     }
   }
 
@@ -161,7 +186,8 @@ final class LostOrders {
         && (shared || (applying && Objects.requireNonNull(repair.attempt).hasFrontier()));
   }
 
-  void takeOverRevocations(List<PrincipalState> changed) {
+  void takeOverRevocations(List<PrincipalState> changed, Set<LostRevocations.Cut> finished) {
+    finished.forEach(this::finish);
     changed.forEach(state -> recordUpTo(state.lastRevokedBy()));
     if (!changed.isEmpty() && !recorded) {
       recordUpTo(
@@ -174,19 +200,30 @@ final class LostOrders {
         repair.blockVersion = repairStore.revocations().version();
         repairStore.save(repair);
       }
+      if (repair.phase().mayHavePublished()) {
+        repairStore.writeAhead(repair);
+        repairStore.save(repair);
+      }
+    }
+    // It may have been stopped there, and its take-back be among those that are now finished.
+    if (!finished.isEmpty()) {
+      letGo.addAll(repairStore.active(it -> it.phase() == Phase.WITHHELD && isTakenBack(it)));
     }
   }
 
   /** The revocation log shows whether a revocation still stands. Nothing shows it of a verdict. */
-  private void noteLetGo(Repair repair) {
-    if (!repair.orders.getLast().command().equals("lost")) {
-      repair.record("lost", AUTHOR, now);
-      noted.add(repair.id);
-    }
+  private boolean isTakenBack(Repair repair) {
     Set<String> revoked = repair.principalsOf(Ruling.Revoke.class);
     Set<String> reinstated = repair.principalsOf(Ruling.Reinstate.class);
-    if ((!revoked.isEmpty() && revokersOf(revoked).noneMatch(id -> id == repair.id))
-        || revokersOf(reinstated).anyMatch(id -> id < repair.id)) {
+    return (!revoked.isEmpty() && revokersOf(revoked).noneMatch(id -> id == repair.id))
+        || revokersOf(reinstated).anyMatch(id -> id < repair.id);
+  }
+
+  private void noteLetGo(Repair repair) {
+    if (!repair.orders.getLast().command().equals("lost")) {
+      note(repair);
+    }
+    if (isTakenBack(repair)) {
       repair.moveTo(Phase.TAKING_BACK);
       repair.moveTo(Phase.STOPPED);
     }
@@ -213,13 +250,13 @@ final class LostOrders {
   }
 
   /**
-   * The first partition to tell of a lost repair may not have seen it publish. Another's claim
-   * shows that it did, and nobody could approve that for a discarded one.
+   * The first partition to tell of a lost repair may not have seen it publish. Another's log or
+   * claim shows that it did, and nobody could approve a claim for a discarded one.
    */
-  static void noteClaim(RepairStore repairStore, Repair payer, long now) {
-    if (payer.kind == Repair.Kind.LOST && payer.phase() == Phase.DISCARDED) {
-      payer.doneMicros = now;
-      repairStore.move(payer, Phase.DONE);
+  static void notePublished(RepairStore repairStore, Repair repair, long now) {
+    if (repair.kind == Repair.Kind.LOST && repair.phase() == Phase.DISCARDED) {
+      repair.doneMicros = now;
+      repairStore.move(repair, Phase.DONE);
     }
   }
 

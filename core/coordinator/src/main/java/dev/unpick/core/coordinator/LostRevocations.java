@@ -13,10 +13,14 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges into the coordinator's revocation log the changes that only a partition's copy has. Those
@@ -33,8 +37,17 @@ final class LostRevocations {
   /**
    * @param changed the states that are new here
    * @param overruled those that stay stricter than another side has had them published
+   * @param finished the repairs that had begun to publish there, and now count as done
    */
-  record Merge(List<PrincipalState> changed, List<PrincipalState> overruled) {}
+  record Merge(List<PrincipalState> changed, List<PrincipalState> overruled, Set<Cut> finished) {}
+
+  /** A repair that was cut short. */
+  record Cut(long repair, long createdMicros) {
+    static @Nullable Cut of(PrincipalState state) {
+      PrincipalState.Pending pending = state.pending();
+      return pending == null ? null : new Cut(pending.repair(), pending.createdMicros());
+    }
+  }
 
   LostRevocations(Staging staging, RevocationLog log) {
     this.log = log;
@@ -86,6 +99,7 @@ final class LostRevocations {
     Merge merge(long digest) {
       Map<String, PrincipalState> states = new TreeMap<>();
       Map<String, PrincipalState> beforeOtherSide = new TreeMap<>();
+      Map<String, @Nullable Cut> cutShort = new TreeMap<>();
       for (Step step : steps) {
         if (!knows(step.change.hash())) {
           merged.put(step.change.hash(), 0L);
@@ -95,7 +109,10 @@ final class LostRevocations {
             if (!knows(step.change.lineage())) {
               beforeOtherSide.putIfAbsent(name, own);
             }
-            states.put(name, own.equals(step.before.of(name)) ? lost : stricter(own, lost));
+            PrincipalState next = settled(lost);
+            states.put(
+                name, own.equals(settled(step.before.of(name))) ? next : stricter(own, next));
+            cutShort.put(name, next.equals(lost) ? null : Cut.of(lost));
           }
         }
       }
@@ -113,8 +130,19 @@ final class LostRevocations {
         log.replaceAll(version, List.copyOf(states.values()));
       }
       merged.put(digest, 0L);
-      return new Merge(List.copyOf(states.values()), overruled);
+      var finished = new LinkedHashSet<Cut>();
+      states.keySet().stream().map(cutShort::get).filter(Objects::nonNull).forEach(finished::add);
+      return new Merge(List.copyOf(states.values()), overruled, finished);
     }
+  }
+
+  /** A repair that had begun to publish is finished, unless it is still publishing here. */
+  private PrincipalState settled(PrincipalState state) {
+    PrincipalState.Pending pending = state.pending();
+    return pending == null
+            || Objects.equals(Cut.of(state), Cut.of(log.current().of(state.principal())))
+        ? state
+        : state.with(pending.inForce());
   }
 
   /** Both histories have had their own orders about one principal. */

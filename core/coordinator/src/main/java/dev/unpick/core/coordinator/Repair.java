@@ -139,6 +139,12 @@ final class Repair {
   /** Of the revocation log, if it has let a principal in. It is 0 once every partition has that. */
   long unblockVersion;
 
+  /** It has ended, and some partition has yet to confirm that it keeps its patches. */
+  boolean patchesUnconfirmed;
+
+  /** Of the revocation log, once that says what it will leave in force. */
+  long pendingVersion;
+
   long blockVersion;
   long createdMicros;
   long blockedMicros;
@@ -260,12 +266,17 @@ final class Repair {
     };
   }
 
+  /** Whether it has ended with news that every partition must have before it is shown as done. */
+  boolean isUnconfirmed() {
+    return unblockVersion != 0 || patchesUnconfirmed;
+  }
+
   /** Whether the coordinator still has anything to do for it. */
   boolean isActive() {
     return phase.isOpen()
         || isWithheld()
         || hold == Hold.LIFTED
-        || unblockVersion != 0
+        || isUnconfirmed()
         || !unfinishedIn.isEmpty()
         || needed != null;
   }

@@ -18,6 +18,7 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Standing;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -414,8 +415,8 @@ final class RepairStore {
     range.noteExpiry(repair, delta);
     changeBlocks(repair, delta.after());
     delta.keepEndedIn(reinstated);
-    coordinatorState.done(
-        repair.epoch(), repair.redo != null || !repair.rulingsOf(Ruling.OnHandler.class).isEmpty());
+    repair.patchesUnconfirmed = !repair.rulingsOf(Ruling.OnHandler.class).isEmpty();
+    coordinatorState.done(repair.epoch(), repair.redo != null || repair.patchesUnconfirmed);
     List<Integer> changed =
         shares.stream()
             .filter(share -> !share.tally().outside().isEmpty())
@@ -506,6 +507,26 @@ final class RepairStore {
       repair.moveTo(Phase.PUBLISHING);
     }
     repair.attempt = attempt;
+    writeAhead(repair);
     save(repair);
+  }
+
+  /**
+   * No partition obeys a directive before it has the revocation log up to there. So any that
+   * publishes a value can tell a coordinator that has lost the repair how it was to end.
+   */
+  void writeAhead(Repair repair) {
+    var changed = new ArrayList<PrincipalState>();
+    for (PrincipalState after : deltaOf(repair).after()) {
+      PrincipalState state = stateOf(after.principal());
+      var pending = new PrincipalState.Pending(repair.id, repair.createdMicros, after.inForce());
+      if (!after.inForce().equals(state.inForce()) && !pending.equals(state.pending())) {
+        changed.add(state.expecting(pending));
+      }
+    }
+    revocations.append(changed);
+    if (!changed.isEmpty()) {
+      repair.pendingVersion = revocations.version();
+    }
   }
 }

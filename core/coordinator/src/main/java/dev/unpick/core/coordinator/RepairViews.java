@@ -37,7 +37,7 @@ record RepairViews(
       case WITHHELD ->
           repair.awaitsRelapses ? RepairView.State.APPLYING : RepairView.State.NEEDS_APPROVAL;
       case DONE ->
-          redos.isUnderway(repair) || repair.unblockVersion != 0 || !repair.unfinishedIn.isEmpty()
+          redos.isUnderway(repair) || repair.isUnconfirmed() || !repair.unfinishedIn.isEmpty()
               ? RepairView.State.APPLYING
               : RepairView.State.DONE;
       case DISCARDED -> RepairView.State.DISCARDED;
@@ -58,7 +58,7 @@ record RepairViews(
     RepairProgress course = courses.apply(repair);
     var holdups = new ArrayList<RepairView.Holdup>();
     Map<Integer, String> holders =
-        course == null ? blocks.stillBlocking(repair) : course.holders(now);
+        course == null ? blocks.unconfirmedIn(repair) : course.holders(now);
     repair.unfinishedIn.forEach(partition -> holders.put(partition, "has yet to publish its part"));
     holders.forEach(
         (partition, why) -> holdups.add(new RepairView.Holdup(catalog.groupName(partition), why)));
@@ -102,7 +102,8 @@ record RepairViews(
                 repair.phase() == Phase.PLAN && isReadable(repair),
                 sharesOf(repair))
             .steps(),
-        repair.endedBefore || repair.mayHaveRunBefore ? null : repair.withheldBefore);
+        repair.endedBefore || repair.mayHaveRunBefore ? null : repair.withheldBefore,
+        repair.redo == null || repair.redo.repairs().isEmpty() ? null : repair.redo.repairs());
   }
 
   private RepairView.@Nullable Draft draftOf(Repair repair) {

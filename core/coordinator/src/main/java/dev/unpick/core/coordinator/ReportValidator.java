@@ -243,7 +243,7 @@ final class ReportValidator {
     LostRevocations.Merge merge = survey.log.merge(survey.footing.digest());
     List<PrincipalState> changed =
         Stream.concat(merge.changed().stream(), merge.overruled().stream()).distinct().toList();
-    lost.takeOverRevocations(changed);
+    lost.takeOverRevocations(changed, merge.finished());
     lost.ask();
     if (wasAhead || !changed.isEmpty()) {
       repairStore.amend().wentBackMicros = now;

@@ -113,6 +113,13 @@ final class Reports {
         .allMatch(partition -> latest.containsKey(partition) && test.test(latest.get(partition)));
   }
 
+  /** Whether any partition has the revocation log up to a version. */
+  boolean haveCopied(long version) {
+    return version == 0
+        || partitions().isEmpty()
+        || latest.values().stream().anyMatch(report -> report.blockVersion() >= version);
+  }
+
   /** Whether each partition has reported to this leader. */
   boolean hasHeardAll() {
     return heardAt.keySet().containsAll(partitions());

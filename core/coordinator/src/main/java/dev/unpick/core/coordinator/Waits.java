@@ -48,8 +48,8 @@ record Waits(
         waits.add(new OfRepair(repair.id, Wait.APPROVAL, age(repair, now), ""));
       }
     }
-    for (Repair repair : repairStore.active(each -> each.unblockVersion != 0)) {
-      String holders = describe(blocks.stillBlocking(repair));
+    for (Repair repair : repairStore.active(Repair::isUnconfirmed)) {
+      String holders = describe(blocks.unconfirmedIn(repair));
       waits.add(new OfRepair(repair.id, Wait.PROGRESS, age(repair, now), holders));
     }
     for (Repair repair :

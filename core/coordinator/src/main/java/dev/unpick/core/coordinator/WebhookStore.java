@@ -78,7 +78,7 @@ final class WebhookStore {
         "A cluster has at most " + MAX_WEBHOOKS + " webhooks");
     var unfinished = new TreeMap<Long, List<String>>();
     repairs
-        .active(repair -> repair.phase() != Phase.DONE || repair.unblockVersion != 0)
+        .active(repair -> repair.phase() != Phase.DONE || repair.isUnconfirmed())
         .forEach(repair -> unfinished.put(repair.id, List.of()));
     var cursor =
         new EventCursor(

@@ -9,10 +9,12 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.ActionLabel;
 import dev.unpick.model.view.Page;
+import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.Why;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One walk from an effect back to a ruling, through as many partitions as it crosses. */
@@ -99,9 +101,44 @@ final class Tracing {
     return new Why(repair == null ? 0 : repair.id(), steps, sentence, next);
   }
 
+  /** A redo works under the rulings of others too. The last that names an action has reached it. */
+  private RepairView rulerOf(ActionLabel action, RepairView view) {
+    if (view.redone() == null) {
+      return view;
+    }
+    var query = new Query.ShowAction(action.id().position());
+    List<String> via =
+        partitions.ask(action.id().partition(), query, Query.Records.class).items().stream()
+            .flatMap(it -> it.via().stream())
+            .toList();
+    return Stream.concat(Stream.of(view), view.redone().reversed().stream().map(partitions::repair))
+        .filter(
+            it ->
+                it.rulings().stream().anyMatch(ruling -> names(ruling, action, via))
+                    || !partitions
+                        .verdicts(it.id(), action.id(), Paging.first(1))
+                        .items()
+                        .isEmpty())
+        .findFirst()
+        .orElse(view);
+  }
+
+  private static boolean names(Ruling ruling, ActionLabel action, List<String> via) {
+    return switch (ruling) {
+      case Ruling.Unblock _ -> false;
+      case Ruling.OnPrincipal on ->
+          on.principal().equals(action.principal()) || via.contains(on.principal());
+      case Ruling.OnHandler on ->
+          on.patch().service().equals(action.service())
+              && on.patch().handler().equals(action.handler());
+      default -> false;
+    };
+  }
+
   private String ruling() {
-    RepairView view = Objects.requireNonNull(repair);
     ActionLabel action = steps.getLast().affected().action();
+    RepairView view = rulerOf(action, Objects.requireNonNull(repair));
+    repair = view;
     List<Reply.Verdicts.Given> verdicts =
         Page.all(paging -> partitions.verdicts(view.id(), action.id(), paging));
     if (!verdicts.isEmpty()) {

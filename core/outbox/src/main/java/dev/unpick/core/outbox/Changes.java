@@ -51,7 +51,7 @@ record Changes(
     if (asksAnew && entry.question == null) {
       entry.question = Cause.ASKED_BEFORE;
     }
-    listings.open(entry, repair, subject);
+    listings.openLast(entry, repair, subject);
     derivedEntries.reopen(entry, repair, clock.read(now));
     reconciler.reconcile(entry, clock.read(now));
   }

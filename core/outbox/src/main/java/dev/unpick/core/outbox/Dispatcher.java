@@ -316,7 +316,7 @@ final class Dispatcher {
             operations.amends(entry),
             clock.toWall(deadline)));
     lane.started(entry.id, entry.stage, chars, deadline + Attempt.MAX_DURATION_MICROS, now);
-    reconciler.launch(entry);
+    reconciler.launch(entry, host.clock());
   }
 
   void attempted(OutboxCommand.Attempted report, long now) {

@@ -150,6 +150,9 @@ final class Entry {
   /** How many of its listings there were when that operation left. */
   int listingsServed;
 
+  /** Its partition's clock when an attempt last left for a repair. Earlier formats have 0. */
+  long attemptedClock;
+
   @Nullable Result result;
 
   /** A question that a person must answer before the next operation. */

@@ -123,7 +123,7 @@ final class EntryCodec {
     out.map(entry.moves, Encoder::text, MOVE.writer());
     out.count(entry.resumes).number(entry.unsureSinceMicros);
     out.optional(entry.unheard, Encoder::constant).flag(entry.hadOtherGoal);
-    out.flag(entry.isKeyGuessed).flag(entry.leftInLoss);
+    out.flag(entry.isKeyGuessed).flag(entry.leftInLoss).number(entry.attemptedClock);
     out.list(entry.givers, MOVE.writer()).optional(entry.taker, ID.writer());
     out.number(entry.causedBy).optional(entry.claim, Permits.Claim.CODEC.writer());
     out.list(entry.plans, Encoder::number);
@@ -210,6 +210,7 @@ final class EntryCodec {
       entry.hadOtherGoal = in.flag();
       entry.isKeyGuessed = in.flag();
       entry.leftInLoss = in.flag();
+      entry.attemptedClock = in.number();
     } else {
       readEarlierDoubts(in, entry, format);
     }

@@ -79,6 +79,22 @@ final class Listings {
   }
 
   /**
+   * Lists a repair's change, which is the entry's latest. A repair that a loss has cut short, and
+   * that a redo has taken back, publishes a second time: what it had listed then no longer holds.
+   */
+  void openLast(Entry entry, long repair, Run.Effect subject) {
+    Entry.Listing earlier = entry.listing(repair);
+    if (earlier != null
+        && earlier.takenBack() == null
+        && !earlier.equals(entry.listings.getLast())) {
+      entry.listingsServed -= entry.listings.indexOf(earlier) < entry.listingsServed ? 1 : 0;
+      entry.listings = entry.listings.stream().filter(it -> it.repair() != repair).toList();
+      count(earlier, -1);
+    }
+    open(entry, repair, subject);
+  }
+
+  /**
    * Drops a withheld repair's unsent change, if a round's repair only changes it back. Unless an
    * earlier step is still to be taken, nothing is sent for either. That is known only once the
    * earlier rounds are over, since they may yet move the effect.

@@ -77,6 +77,11 @@ public final class Outbox {
       return LostTime.NONE;
     }
 
+    /** No action of the partition is later. */
+    default long clock() {
+      return 0;
+    }
+
     /** Hands an attempt to its connector once the open batch is committed. */
     void dispatch(Attempt attempt);
 

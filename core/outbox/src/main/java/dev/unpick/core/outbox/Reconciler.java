@@ -266,10 +266,11 @@ final class Reconciler {
   }
 
   /** An attempt of the carrier's operation has been dispatched. */
-  void launch(Entry carrier) {
+  void launch(Entry carrier, long clock) {
     boolean isFresh = !Objects.requireNonNull(carrier.operation).mayHaveArrived();
     for (Entry member : groupOf(carrier)) {
       member.listingsServed = isFresh ? member.listings.size() : member.listingsServed;
+      member.attemptedClock = member.listings.isEmpty() ? 0 : clock;
       Permits.begin(member);
       boolean carries = member.id.equals(carrier.id);
       filing.file(member, carries ? Stage.IN_FLIGHT : Stage.MERGED, carrier.lane, carrier);

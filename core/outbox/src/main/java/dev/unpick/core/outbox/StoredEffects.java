@@ -6,20 +6,25 @@ import dev.unpick.model.Json;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.view.OutsideEffect;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What repairs have made of outside effects, for tools that read a store which no node runs. */
 public final class StoredEffects {
   private StoredEffects() {}
 
-  /** A store does not know the name of its service, so that is empty. */
-  public static void forEach(Store store, Consumer<OutsideEffect> visitor) {
+  /**
+   * A store does not know the name of its service, so that is empty.
+   *
+   * @param visitor also gets the partition's clock at the effect's last attempt, or 0
+   */
+  public static void forEach(Store store, ObjLongConsumer<OutsideEffect> visitor) {
     store.forEach(
         OutboxStore.ENTRIES,
         stored -> {
           Entry entry = EntryCodec.ENTRY.decode(stored.value());
-          entry.listings.forEach(listing -> visitor.accept(show(entry, listing)));
+          entry.listings.forEach(
+              listing -> visitor.accept(show(entry, listing), entry.attemptedClock));
         });
   }
 

@@ -45,6 +45,30 @@ class CompensationTest {
     assertThat(text(rig.next().payload())).isEqualTo("12");
   }
 
+  /** A coordinator that has lost a patch's approval has it taken back, and then applies it. */
+  @Test
+  void aRepairThatPublishesAgainAfterARedoIsListedAgain_andTheRedoStaysAsItWas() {
+    EffectId id = rig.request(effect(CHARGE, "ann", "12"));
+    rig.answer(rig.next(), DONE);
+    rig.repair = 1;
+    rig.revise(id, null);
+    rig.repair(id, effect(CHARGE, "ann", "12"));
+    assertThat(rig.soon()).isEmpty();
+    EffectView redone = rig.view(id);
+
+    rig.repair = 1;
+    rig.revise(id, null, 3);
+    assertThat(rig.view(id).status()).isEqualTo(Status.PENDING);
+    rig.repair = 3;
+    rig.finish();
+    rig.answer(rig.next(), DONE);
+
+    rig.repair = 1;
+    assertThat(rig.view(id).status()).isEqualTo(Status.COMPENSATED);
+    rig.repair = 2;
+    assertThat(rig.view(id).status()).isEqualTo(redone.status());
+  }
+
   @Test
   void aCorrectedPayloadNeverReusesTheKeyOfTheWrongOne() {
     EffectId id = rig.request(effect(CHARGE, "ann", "12"));

@@ -178,8 +178,12 @@ final class Rig implements Outbox.Host {
 
   /** Publishes a change in the current repair. */
   void revise(EffectId id, Run.@Nullable Effect right) {
+    revise(id, right, repair);
+  }
+
+  void revise(EffectId id, Run.@Nullable Effect right, long epoch) {
     Action action = action(id);
-    outbox.revised(action, action.run().effects(), run(right).effects(), repair, repair, now);
+    outbox.revised(action, action.run().effects(), run(right).effects(), repair, epoch, now);
     actions.put(id, action.with(run(right)));
     commit();
   }

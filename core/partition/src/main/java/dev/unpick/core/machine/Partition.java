@@ -431,6 +431,11 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
   }
 
   @Override
+  public long clock() {
+    return parts.clock().read();
+  }
+
+  @Override
   public Outbox.LostTime lostTime() {
     return parts.loss().time();
   }

@@ -75,7 +75,9 @@ public final class Recovery implements HistoryCheck.Listener {
     horizon = repairs.standing().horizon();
     Staging staging = parts.staging();
     Outputs post = parts.post();
-    var issued = new LeaderTerms.Issued(0, 0, beforeAnyLoss(parts));
+    long kept = beforeAnyLoss(parts);
+    var issued =
+        new LeaderTerms.Issued(0, 0, kept, Math.min(kept, parts.clock().beforeOtherLeaders()));
     tenures = new LeaderTerms(staging, Spaces.PACKETS, parts.term(), issued, now);
     parts.coverage().heard(parts.id(), tenures.own(), List.of());
     check = new HistoryCheck(staging, post, tenures, parts.clock()::read, this);
@@ -150,7 +152,7 @@ public final class Recovery implements HistoryCheck.Listener {
     }
     // A clock that was a little ahead has only counted, from where this one would go on.
     parts.clock().skipPast(now + UNSTAMPED_MICROS);
-    raise(tenures.lostBefore(now), now);
+    raise(isResumed ? tenures.lostInResume(now) : tenures.lostBefore(now), now);
     // If all have gone back to one time, no peer has heard more.
     if (isResumed || lastRestore.wasUneven()) {
       idleLinkProbe.pingEverybody();

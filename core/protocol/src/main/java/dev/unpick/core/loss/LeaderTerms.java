@@ -24,8 +24,15 @@ public final class LeaderTerms {
   /**
    * How far a group's numbers had got when a leader took over: the coordinator's epochs and
    * repairs, or a partition's clock.
+   *
+   * @param clock the leader before did nothing up to here that the log lacks
+   * @param sharedClock nor did any leader that had replaced it unnoticed
    */
-  public record Issued(long lastEpoch, long lastRepair, long clock) {}
+  public record Issued(long lastEpoch, long lastRepair, long clock, long sharedClock) {
+    public Issued(long lastEpoch, long lastRepair, long clock) {
+      this(lastEpoch, lastRepair, clock, clock);
+    }
+  }
 
   /** Earlier formats have no clock, and do not name the leader before. */
   private record End(long batch, Issued issued, long previous) {
@@ -35,14 +42,17 @@ public final class LeaderTerms {
 
     private static void write(Encoder out, End end) {
       out.number(end.batch).number(end.issued.lastEpoch).number(end.issued.lastRepair);
-      out.number(end.issued.clock).signed(end.previous);
+      out.number(end.issued.clock).signed(end.previous).number(end.issued.sharedClock);
     }
 
     private static End read(Decoder in) {
-      return new End(
-          in.number(),
-          new Issued(in.number(), in.hasMore() ? in.number() : 0, in.hasMore() ? in.number() : 0),
-          in.hasMore() ? in.signed() : NOBODY);
+      long batch = in.number();
+      long lastEpoch = in.number();
+      long lastRepair = in.hasMore() ? in.number() : 0;
+      long clock = in.hasMore() ? in.number() : 0;
+      long previous = in.hasMore() ? in.signed() : NOBODY;
+      long sharedClock = in.hasMore() ? in.number() : clock;
+      return new End(batch, new Issued(lastEpoch, lastRepair, clock, sharedClock), previous);
     }
   }
 
@@ -110,7 +120,12 @@ public final class LeaderTerms {
 
   /** What is lost if the log was longer than this leader found it. */
   public HistoryLost lostBefore(long now) {
-    return lostAfter(endOf(predecessor.tenure), now);
+    return lostAfter(endOf(predecessor.tenure), false, now);
+  }
+
+  /** The same if its end may never have been committed, and another leader have gone on instead. */
+  public HistoryLost lostInResume(long now) {
+    return lostAfter(endOf(predecessor.tenure), true, now);
   }
 
   /**
@@ -119,21 +134,23 @@ public final class LeaderTerms {
    */
   public HistoryLost lostWith(Stamp stamp) {
     End parting = ended.get(stamp.tenure());
-    if (parting == null) {
-      parting =
-          ancestors()
-              .map(this::endOf)
-              .filter(end -> end.batch < stamp.batch() && end.issued.clock <= stamp.mark())
-              .findFirst()
-              .orElse(endOf(NOBODY));
+    if (parting != null) {
+      return lostAfter(parting, false, stamp.mark());
     }
-    return lostAfter(parting, stamp.mark());
+    parting =
+        ancestors()
+            .map(this::endOf)
+            .filter(end -> end.batch < stamp.batch() && end.issued.sharedClock <= stamp.mark())
+            .findFirst()
+            .orElse(endOf(NOBODY));
+    return lostAfter(parting, true, stamp.mark());
   }
 
-  private HistoryLost lostAfter(End end, long untilClock) {
+  private HistoryLost lostAfter(End end, boolean byAnother, long untilClock) {
     // Leaders are on record from the same release on as copies of postings.
     boolean unrecorded = end.batch > 0 && end.equals(endOf(NOBODY));
-    return new HistoryLost(end.issued.clock, untilClock, end.batch == 0, unrecorded);
+    long afterClock = byAnother ? end.issued.sharedClock : end.issued.clock;
+    return new HistoryLost(afterClock, untilClock, end.batch == 0, unrecorded);
   }
 
   /** The epochs and repairs up to these are the same here as in the history of a stamp. */

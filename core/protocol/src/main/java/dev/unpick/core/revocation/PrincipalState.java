@@ -7,6 +7,7 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What has been ordered about one principal or grant.
@@ -14,9 +15,14 @@ import java.util.Map;
  * @param blockedBy the latest repair that revokes it, or 0 if it is not blocked
  * @param blockedMicros when the first order since its last reinstatement was given
  * @param inForce the revocations of the repairs that are done
+ * @param pending null unless a repair that changes those is publishing
  */
 public record PrincipalState(
-    String principal, long blockedBy, long blockedMicros, List<InForce> inForce) {
+    String principal,
+    long blockedBy,
+    long blockedMicros,
+    List<InForce> inForce,
+    @Nullable Pending pending) {
   private static final int HAS_PRIOR = 1;
   private static final int HAS_UNSURE = 2;
   private static final int HAS_CUTS = 4;
@@ -33,6 +39,19 @@ public record PrincipalState(
             var clocks = new SharedClocks();
             return in.list(i -> read(i, clocks));
           });
+
+  public PrincipalState(
+      String principal, long blockedBy, long blockedMicros, List<InForce> inForce) {
+    this(principal, blockedBy, blockedMicros, inForce, null);
+  }
+
+  /**
+   * What will be in force when a repair is done. A coordinator that has lost the repair finishes it
+   * from this.
+   *
+   * @param createdMicros tells the repair from one that took its number after a loss
+   */
+  public record Pending(long repair, long createdMicros, List<InForce> inForce) {}
 
   /** A revocation, and the repair that made it. */
   public record InForce(long repair, Ruling.Revoke revocation) {
@@ -51,22 +70,34 @@ public record PrincipalState(
   }
 
   public PrincipalState block(long repair, long now) {
-    return new PrincipalState(principal, repair, isBlocked() ? blockedMicros : now, inForce);
+    return new PrincipalState(
+        principal, repair, isBlocked() ? blockedMicros : now, inForce, pending);
   }
 
   public PrincipalState unblock() {
-    return new PrincipalState(principal, 0, 0, inForce);
+    return new PrincipalState(principal, 0, 0, inForce, pending);
   }
 
   public PrincipalState with(List<InForce> others) {
     return new PrincipalState(principal, blockedBy, blockedMicros, List.copyOf(others));
   }
 
+  public PrincipalState expecting(@Nullable Pending next) {
+    return new PrincipalState(principal, blockedBy, blockedMicros, inForce, next);
+  }
+
   public List<Ruling.Revoke> revocations() {
     return inForce.stream().map(InForce::revocation).toList();
   }
 
+  /** What is pending comes first, after an empty name. Release 0.6.0 had none. */
   private static void write(Encoder out, PrincipalState state, SharedClocks clocks) {
+    if (state.pending != null) {
+      out.text("").text(state.principal);
+      out.number(state.pending.repair)
+          .number(state.pending.createdMicros)
+          .list(state.pending.inForce, (o, each) -> write(o, each, clocks));
+    }
     out.text(state.principal)
         .number(state.blockedBy)
         .number(state.blockedMicros)
@@ -102,11 +133,16 @@ public record PrincipalState(
 
   private static PrincipalState read(Decoder in, SharedClocks clocks) {
     String name = in.text();
-    return new PrincipalState(
-        name,
-        in.number(),
-        in.number(),
-        in.list(i -> new InForce(i.number(), read(i, name, clocks))));
+    if (name.isEmpty()) {
+      String of = in.text();
+      var pending = new Pending(in.number(), in.number(), readInForce(in, of, clocks));
+      return read(in, clocks).expecting(pending);
+    }
+    return new PrincipalState(name, in.number(), in.number(), readInForce(in, name, clocks));
+  }
+
+  private static List<InForce> readInForce(Decoder in, String name, SharedClocks clocks) {
+    return in.list(i -> new InForce(i.number(), read(i, name, clocks)));
   }
 
   private static Ruling.Revoke read(Decoder in, String name, SharedClocks clocks) {

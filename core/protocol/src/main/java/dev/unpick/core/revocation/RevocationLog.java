@@ -62,6 +62,7 @@ public final class RevocationLog {
         for (PrincipalState.InForce each : state.inForce()) {
           hash = Hashes.of(hash, each.repair());
         }
+        hash = state.pending() == null ? hash : Hashes.of(hash, state.pending().createdMicros());
       }
       return hash;
     }

@@ -3,6 +3,7 @@ package dev.unpick.core.state;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
+import java.util.ArrayDeque;
 
 /**
  * A partition's hybrid logical clock, in microseconds. A committed ceiling stays ahead of every
@@ -26,12 +27,32 @@ public final class Clock {
 
   private final Staging staging;
   private final Register<Long> ceiling;
+
+  /** The highest that the leader knew to be committed when it sealed a batch, or 0. */
+  private final Register<Long> committedCeiling;
+
+  private final ArrayDeque<Raise> uncommitted = new ArrayDeque<>();
+  private final long sharedAtOpening;
   private long value;
+
+  private record Raise(long batch, long ceiling) {}
 
   public Clock(Staging staging) {
     this.staging = staging;
     ceiling = staging.register(Spaces.META, Tables.Meta.CLOCK_CEILING, Codec.NUMBER, 0L);
     value = ceiling.get();
+    committedCeiling =
+        staging.register(Spaces.META, Tables.Meta.COMMITTED_CEILING, Codec.NUMBER, 0L);
+    sharedAtOpening = committedCeiling.get() == 0 ? value : committedCeiling.get();
+    uncommitted.add(new Raise(0, Math.max(1, value)));
+  }
+
+  /**
+   * Below every action of any other leader that this store lacks. The store's last batches may be
+   * those of a leader that had been replaced, which only a resume has committed.
+   */
+  public long beforeOtherLeaders() {
+    return sharedAtOpening;
   }
 
   /** Every action so far is at or below this, and every later one above it. */
@@ -89,6 +110,12 @@ public final class Clock {
     if (value > ceiling.get() || (staging.hasChanges() && ceiling.get() < now + LEASE_MICROS / 2)) {
       advance(now - 1); // Even if the next reading is earlier: see beforeLease.
       ceiling.set(Math.max(value + HEADROOM_MICROS, now + LEASE_MICROS));
+      uncommitted.add(new Raise(staging.openBatch(), ceiling.get()));
+    }
+    while (staging.hasChanges()
+        && !uncommitted.isEmpty()
+        && uncommitted.getFirst().batch <= staging.committedBatch()) {
+      committedCeiling.set(uncommitted.remove().ceiling);
     }
   }
 }

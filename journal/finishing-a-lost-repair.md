@@ -1,0 +1,45 @@
+# A lost repair that had begun to publish is finished
+
+## The problem
+
+In seed 76 of `lab simulate --losses` the coordinator ended a revocation, and lost its log 3 ms later. No partition had heard of the end. So no copy of the revocation log had the revocation in force, and the redo brought
+the agent's actions back while it stayed blocked. An operator could have seen `done`.
+
+The same root gave four more seeds (309348495241, 761319726067, 761319726323, 761319727126). There the lost repair was still a plan at the resumed coordinator. The redo took its values back, the operator applied it again, and
+its effects already had a closed listing under its number. The new step was then counted for the redo, whose status changed from `re-executed` to `compensated`.
+
+Partitions publish at the commit point, and the revocation log changed only at the end. Between the two, the only record of why values had changed was the coordinator's.
+
+## Options
+
+All but the last were argued, and not built.
+
+| Option | |
+|---|---|
+| Show `done` only once a partition has heard of the end | It adds a round trip to every repair, and values that everybody has seen still flip back |
+| Put the revocation in force at the commit point | Partitions judge plans and overtakers by that log, and those must not see the repair ahead |
+| Take the revocation from the partitions' briefs | A brief has only its own partition's cuts |
+| Copy the repair's record to the partitions, and run it again | One partition may know only that, and another that the agent was since reinstated. The log already orders such news |
+| **Write ahead in the revocation log** | Chosen |
+
+## The rule
+
+In the commit that lets a repair publish, each principal whose revocations it changes gets a *pending* state in the log. A partition obeys no directive before it has the log up to there, so whoever has published a value has that state.
+A coordinator that merges a pending state of a repair which it is not publishing itself puts it in force, and counts the repair as ended. The redo does the rest, as it does for a partition that has lost its part.
+
+- A repair with nothing to publish would end in that same commit. It now waits until one partition has the change.
+- A lost reinstatement brings the work back. Its agent stays blocked, unless a partition had heard that too.
+- A patch is in no log, so it is shown as `done` only when every partition has confirmed it, like an unblocking. One that is cut short is taken back, and listed as lost. If it is then applied under the same number, its effects are listed anew (`Listings.openLast`).
+- Verdicts needed nothing: each stays in its action's log.
+
+It costs one more change in the log for each revocation. That travels in the directive which carries the commit point.
+
+## Checks
+
+`LostEndsTest` loses the coordinator at a repair's first value, and at the moment when it is first shown as done.
+
+`OrdersInForce` used to take the stores' word for every principal of a repair that was cut short, or that any partition might have lost. It now demands the whole order if any partition has a revision of that repair.
+Otherwise it bounds the stores' word from both sides, so no other repair's revocation can be dropped or revived.
+
+`why` ended at "a resume may have lost earlier work" for an action that a redo had cancelled (seeds 219, 761319726065 and 761319728931). If the repair that was publishing carried the redo, it named that one's order, which was about somebody else.
+A repair's view now lists what it has redone, and `why` names the last of those orders that is about the action.
