@@ -1,5 +1,7 @@
 package dev.unpick.cli.attach;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,8 +13,6 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 /** The benchmark's whole check at a small size: real nodes, the real commands, and pgbench. */
@@ -42,20 +42,33 @@ class AcceptanceTest {
         .containsPattern("undone +[34]\\d\\d\\b");
   }
 
-  @ParameterizedTest
-  @CsvSource({"--faults, 0, 0", "--without-derive, 1, [1-9]"})
-  void noCustomerIsOutOfPocket_unlessTheRulesAreLeftOut(String option, int code, String customers) {
+  @Test
+  void noCustomerIsOutOfPocket_throughKillsAndARestoreOfEachSide_andTheRepairIsSigned() {
+    assertThat(boundary(0, "--faults", "--restores"))
+        .containsPattern("customers_wrong_before +[1-9]")
+        .containsPattern("customers_out_of_pocket +0")
+        .containsPattern("unverified +0")
+        .containsPattern("lost_bills_not_listed +0");
+  }
+
+  @Test
+  void butSomeAreIfTheRulesAreLeftOut() {
+    assertThat(boundary(1, "--without-derive"))
+        .containsPattern("customers_wrong_before +[1-9]")
+        .containsPattern("customers_out_of_pocket +[1-9]");
+  }
+
+  private static String boundary(int code, String... options) {
     TestPostgres.assumeInstalled();
+    var all = new ArrayList<>(List.of("--orders=60", "--writers=8", "--cost-rounds=0", "--ports=" + ports()));
+    all.addAll(List.of(options));
     var output = new StringWriter();
     int exit =
         new CommandLine(new BoundaryBench())
             .setOut(new PrintWriter(output))
-            .execute("--orders=60", "--writers=8", "--cost-rounds=0", option, "--ports=" + ports());
-
+            .execute(all.toArray(String[]::new));
     assertThat(exit).as(output.toString()).isEqualTo(code);
-    assertThat(output.toString())
-        .containsPattern("customers_out_of_pocket +" + customers)
-        .containsPattern("customers_wrong_before +[1-9]");
+    return output.toString();
   }
 
   private static String ports() {

@@ -44,6 +44,9 @@ public final class BoundaryBench extends TerminalCommand {
   @Option(names = "--faults", description = "Kill leaders and the adapter during the repair.")
   private boolean faults;
 
+  @Option(names = "--restores", description = "Afterwards restore Unpick, and then the database.")
+  private boolean restores;
+
   @Option(names = "--without-derive", description = "Only send the bills. That should fail.")
   private boolean withoutDerive;
 
@@ -58,21 +61,31 @@ public final class BoundaryBench extends TerminalCommand {
     if (orders < 10) {
       throw new CommandFailure("--orders must be 10 or more");
     }
+    if (restores && costRounds > 0) {
+      throw new CommandFailure("--restores needs --cost-rounds 0");
+    }
     var figures = new Figures();
     List<ShopSql.Order> all = file == null ? Night.someOrders(orders, seed) : read(file);
     try (Site opened = site.open();
         var receivers = new Receivers();
         var firm = new Firm(opened, receivers, figures, new Night(all, seed))) {
       firm.open(
-          withoutDerive ? ShopSql.RULES.replaceFirst("(?s)derive.*(?=send)", "") : ShopSql.RULES);
+          withoutDerive ? ShopSql.RULES.replaceFirst("(?s)derive.*(?=send)", "") : ShopSql.RULES, restores);
       terminal.progress("Playing the night");
       firm.playNight();
       terminal.progress("Repairing");
       firm.repair(writers, faults);
       terminal.progress("Checking, after " + figures.number("repair_s") + " s");
       firm.check();
+ firm.verify();
       if (costRounds > 0) {
         firm.measureCost(all, writers, costRounds);
+      }
+      if (restores) {
+        terminal.progress("Restoring each side");
+        var sides = new Restores(opened, firm, figures);
+        sides.ofUnpick();
+        sides.ofTheDatabase();
       }
     }
     terminal.say(figures.lines());

@@ -13,7 +13,6 @@ import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
 import dev.unpick.postgres.Sql;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -39,10 +38,11 @@ import java.util.stream.Stream;
  * rules.
  */
 final class Firm implements AutoCloseable {
-  private static final String SHOP = "shop";
+  static final String SHOP = "shop";
   private static final String JUDGE = "judge";
   private static final String OWNER = "owner";
   private static final String POOL = "app";
+  private static final String RULES_FILE = "rules.yaml";
   private static final Duration BETWEEN_ORDERS = Duration.ofMillis(50);
   private static final Duration COST_ROUND = Duration.ofSeconds(2);
 
@@ -63,7 +63,7 @@ final class Firm implements AutoCloseable {
     this.night = night;
   }
 
-  void open(String rules) throws Exception {
+  void open(String rules, boolean backedUp) throws Exception {
     site.startServer(List.of(OWNER, POOL));
     Server server = site.primary();
     figures.put("postgres", server.ask("postgres", "show server_version").getFirst());
@@ -78,21 +78,26 @@ final class Firm implements AutoCloseable {
       }
       server.run(database, "analyze");
     }
-    // What the check asks for is what a host has given its customer's role.
-    Sql owner = Sessions.prepare(connect(SHOP, OWNER).connection());
-    for (String lacking : Survey.of(owner, List.of(), List.of()).obstacles()) {
-      server.run(SHOP, lacking.replaceFirst("^.*(Run|once):", ""));
-    }
     site.installer = OWNER;
     site.startNodes(
         NamedProvider.entryOf(new Billing())
             + receivers.connectors()
+            + (backedUp ? "backup: {url: %s}\n".formatted(Files.createDirectory(site.backup())) : "")
             + "services:\n"
             + "  - {name: shop, attached: true, calls: [billing.bill]}\n"
             + "  - {name: billing, partitions: 2}\n");
-    Path file = Files.writeString(site.folder.resolve("rules.yaml"), rules);
+    Files.writeString(site.folder.resolve(RULES_FILE), rules);
+    attach();
+  }
+
+  void attach() throws Exception {
+    // What the check asks for is what a host has given its customer's role.
+    Sql owner = Sessions.prepare(connect(SHOP, OWNER).connection());
+    for (String lacking : Survey.of(owner, List.of(), List.of()).obstacles()) {
+      site.primary().run(SHOP, lacking.replaceFirst("^.*(Run|once):", ""));
+    }
     ProcessBuilder install = site.attachCommand("install", SHOP);
-    install.command().addAll(List.of("--pool=" + POOL, "--rules=" + file));
+    install.command().addAll(List.of("--pool=" + POOL, "--rules=" + site.folder.resolve(RULES_FILE)));
     Programs.run(install);
     site.startAdapter(SHOP);
   }
@@ -128,6 +133,17 @@ final class Firm implements AutoCloseable {
         .put("lines_wrong_before", wrongRows("lines"))
         .put("customers_wrong_before", wronged.size())
         .put("pence_wrong_before", sum(paid) - sum(owed));
+  }
+
+  /** Returns their ids once they have been charged. */
+  List<String> orderLate(int count) throws Exception {
+    Night.Till till = till();
+    var ids = new ArrayList<String>();
+    while (ids.size() < count) {
+      ids.add(night.orderLate(till));
+    }
+    site.await("the charges", () -> receivers.paid().keySet().containsAll(ids));
+    return ids;
   }
 
   private void awaitBills() throws Exception {
@@ -216,19 +232,15 @@ final class Firm implements AutoCloseable {
   }
 
   void check() throws Exception {
-    Map<String, Long> owed = owed();
+    long outOfPocket = outOfPocket();
     for (String table : ShopSql.TABLES) {
       figures.error("wrong_" + table, wrongRows(table));
     }
-    var invoices = new HashMap<String, Long>();
-    Page.forEach(
-        paging -> site.inspect().exportRows("billing", "invoices", paging),
-        row -> invoices.put(row.key(), row.fields().path("total").asLong()));
     Map<String, Long> corrections = receivers.corrections();
     List<RepairView> repairs = UnpickClient.await(site.operator().list(Long.MAX_VALUE, 100));
     figures
-        .error("wrong_invoices", differing(judged("customer || '/' || ord"), invoices).size())
-        .error("customers_out_of_pocket", differing(owed, receivers.paid()).size())
+        .error("wrong_invoices", wrongInvoices())
+        .error("customers_out_of_pocket", outOfPocket)
         .error(
             "customers_not_told",
             wronged.stream().filter(it -> !corrections.containsKey(it)).count())
@@ -241,22 +253,45 @@ final class Firm implements AutoCloseable {
         .put("corrections", corrections.size());
   }
 
-  /** Brings the judge up to date first. */
+  long outOfPocket() throws SQLException {
+    return differing(owed(), receivers.paid()).size();
+  }
+
+  long wrongInvoices() throws SQLException {
+    var invoices = new HashMap<String, Long>();
+    Page.forEach(
+        paging -> site.inspect().exportRows("billing", "invoices", paging),
+        row -> invoices.put(row.key(), row.fields().path("total").asLong()));
+    return differing(judged("customer || '/' || ord"), invoices).size();
+  }
+
+  /** The operator accepts that other readers are not traced, and has the repair signed. */
+  void verify() throws Exception {
+    site.inspect().questions().forEach(it -> site.inspect().closeQuestion(it.id(), null, "A benchmark"));
+    long start = System.nanoTime();
+    ProcessBuilder command =
+        site.command("verify", "1", site.dbOption(SHOP), "--folder=" + site.folder, "--out=" + site.folder.resolve("report.json"));
+    int exit = site.launch(command, "signing.log").waitFor();
+    figures.put("verify_s", secondsSince(start)).error("unverified", exit == 0 ? 0 : 1);
+  }
+
   private Map<String, Long> owed() throws SQLException {
-    Sql judge = connect(JUDGE, POOL);
-    judge.run("set synchronous_commit = off");
-    for (String sql; (sql = unjudged.poll()) != null; ) {
-      judge.script(sql);
-    }
     return judged("customer");
   }
 
+  /** Brings the judge up to date first. */
   private Map<String, Long> judged(String by) throws SQLException {
     var sums = new HashMap<String, Long>();
-    connect(JUDGE, POOL)
-        .forEach(
-            "select %s, sum(pence) from bills group by 1".formatted(by),
-            row -> sums.put(row.getString(1), row.getLong(2)));
+    try (Connection connection = site.primary().connect(JUDGE, POOL)) {
+      var judge = new Sql(connection);
+      judge.run("set synchronous_commit = off");
+      for (String sql; (sql = unjudged.poll()) != null; ) {
+        judge.script(sql);
+      }
+      judge.forEach(
+          "select %s, sum(pence) from bills group by 1".formatted(by),
+          row -> sums.put(row.getString(1), row.getLong(2)));
+    }
     return sums;
   }
 

@@ -99,11 +99,12 @@ public final class Night {
     }
   }
 
-  /** One more customer orders an item whose price the agent has tripled, and is billed. */
-  public void orderLate(Till till) throws SQLException {
+  /** One more customer orders an item whose price the agent has tripled, and is billed. Returns its id. */
+  public String orderLate(Till till) throws SQLException {
     String id = "late-" + lateOrders.incrementAndGet();
     String sku = tripled.get(tripled.size() - 1 - random.nextInt(Math.ceilDiv(tripled.size(), 2)));
     till.run("web", ShopSql.place(new ShopSql.Order(id, id, List.of(new ShopSql.Line(sku, 2, 0)))));
     till.run("biller", ShopSql.bill(id));
+    return id;
   }
 }

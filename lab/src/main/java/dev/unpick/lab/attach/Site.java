@@ -1,5 +1,9 @@
 package dev.unpick.lab.attach;
 
+import java.time.temporal.ChronoUnit;
+import dev.unpick.storage.file.Folders;
+import dev.unpick.client.wire.Backups;
+import dev.unpick.backup.Backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -109,6 +113,36 @@ final class Site implements AutoCloseable {
     return end;
   }
 
+  /** Puts an earlier copy in the primary's place. The adapters then end by themselves. */
+  void restoreDatabase(Server backup) throws Exception {
+    primary().crash();
+    servers.addFirst(backup);
+    backup.start(ports.get(0), "");
+    backup.control("promote");
+    for (Process adapter : adapters.values()) {
+      if (!adapter.waitFor(PATIENCE)) {
+        throw new CommandFailure("The adapter goes on, though its database has lost transactions");
+      }
+    }
+  }
+
+  Path backup() {
+    return folder.resolve("backup");
+  }
+
+  /** Loses every node's disk, restores a moment from the backup, and lets effects leave again. */
+  void restoreNodes(Instant moment) throws Exception {
+    try (Backup backup = Backup.open(backup().toString())) {
+      long micros = ChronoUnit.MICROS.between(Instant.EPOCH, moment);
+      await("the backup", () -> backup.windows().values().stream().anyMatch(it -> it.getLast().latestMicros() > micros));
+    }
+    requireNonNull(nodes).kill();
+    nodes.cluster().nodes().forEach(node -> Folders.delete(node.data()));
+    Programs.run(command("restore", "--from=" + backup(), "--at=" + moment));
+    nodes.up(_ -> {});
+    UnpickClient.await(operator().releaseRestore(new Backups.Release("The old cluster is gone", true)));
+  }
+
   void startOldPrimary() throws IOException, InterruptedException {
     servers.getLast().start(ports.get(1), "");
   }
@@ -144,17 +178,22 @@ final class Site implements AutoCloseable {
   }
 
   ProcessBuilder attachCommand(String verb, String database) {
+    return command("attach", verb, database, dbOption(database));
+  }
+
+  String dbOption(String database) {
+    return "--db=" + primary().url(database).replace(Server.ADMIN, installer);
+  }
+
+  ProcessBuilder command(String... words) {
     var command =
         new ProcessBuilder(
             ProcessHandle.current().info().command().orElseThrow(),
             "-Xmx2g",
-            "-cp",
-            System.getProperty("java.class.path"),
-            "dev.unpick.cli.Unpick",
-            "attach",
-            verb,
-            database,
-            "--db=" + primary().url(database).replace(Server.ADMIN, installer));
+            "dev.unpick.cli.Unpick");
+    command.command().addAll(List.of(words));
+    command.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    command.environment().put("XDG_STATE_HOME", folder.resolve("state").toString());
     command.environment().remove("UNPICK_TOKEN");
     command.environment().put("PGPASSWORD", primary().password);
     command.environment().put("UNPICK_CLUSTER", folder.resolve("cluster.yaml").toString());
