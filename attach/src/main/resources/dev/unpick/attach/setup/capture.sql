@@ -27,11 +27,28 @@ begin
     message = format('Unpick could not undo a TRUNCATE of %I', tg_table_name), hint = 'Use DELETE.';
 end $$;
 
--- The check of a deferrable key can wait for another transaction, after the row has been captured.
-create or replace function unpick.take_turn() returns trigger language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+-- The check of a deferrable key can wait for another transaction, as late as the commit. So a writer
+-- takes its turn after that. The deferred trigger is on a table of its own, since PostgreSQL refuses
+-- to alter one that has a trigger pending.
+create or replace function unpick.take_turn() returns trigger language plpgsql security definer
+set search_path = pg_catalog, pg_temp set enable_seqscan = off as $$
 begin
-  perform unpick.mark('turn', 0);
+  if tg_relid = 'unpick.turns'::regclass then
+    delete from unpick.turns where ctid = new.ctid;
+    perform unpick.mark('turn', 0);
+  else
+    insert into unpick.turns default values;
+  end if;
   return null;
+end $$;
+
+do $$
+begin
+  if to_regclass('unpick.turns') is null then
+    create unlogged table unpick.turns ();
+    create constraint trigger take_turn after insert on unpick.turns initially deferred for each row execute function unpick.take_turn();
+    alter table unpick.turns enable always trigger take_turn;
+  end if;
 end $$;
 
 -- For the tables that are not recorded.

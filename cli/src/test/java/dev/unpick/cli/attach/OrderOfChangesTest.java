@@ -3,7 +3,6 @@ package dev.unpick.cli.attach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.postgres.Sql;
-import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -99,9 +98,15 @@ class OrderOfChangesTest extends OnPostgres {
 
   @Test
   void orWaitsAtItsCommit() throws Exception {
-    List<String> rows = rowsAfterAnInsertThatWaited("initially deferred");
+    assertThat(rowsAfterAnInsertThatWaited("initially deferred")).containsExactly("(2,y)");
+  }
 
-    KnownBug.stillBreaks(() -> assertThat(rows).containsExactly("(2,y)"));
+  @Test
+  void aMigrationCanStillWriteUnderSuchAKeyAndThenAlterTheTable() throws Exception {
+    attach("create table t (id int primary key initially deferred)");
+    shop.admin.script("begin; insert into t values (1); alter table t add note text; commit");
+    assertThat(shop.faults()).isEmpty();
+    assertThat(shop.rows("unpick.turns")).isEmpty();
   }
 
   private List<String> rowsAfterAnInsertThatWaited(String key) throws Exception {
