@@ -23,7 +23,7 @@ const parts = (counts) =>
     .filter(([, number]) => number > 0)
     .map(([name, number]) => ({ status: STATUSES[name], number }));
 const describe = ({ status, number }) => `${count(number)} ${words(status)}`;
-const clip = (text) => (text.length > 18 ? `${text.slice(0, 17)}…` : text);
+const clip = (text) => (text.length > 16 ? `${text.slice(0, 15)}…` : text);
 const left = (item) => MARGIN + item.column * (WIDTH + GAP_X);
 
 /** A service's actions by status, filled as far as they are published. */

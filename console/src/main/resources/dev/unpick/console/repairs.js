@@ -11,12 +11,16 @@ function row(repair) {
   const handlers = repair.partitions.flatMap((share) => Object.values(share.tally.actions));
   const [order] = repair.orders;
   const later = repair.reversals.map((each) => each.repair).join(", ");
+  const remarks = [
+    repair.questions.some((each) => each.kind === "unseen-readers") && "not all traced",
+    later && `changed by ${later}`,
+  ].filter(Boolean);
   return h(
     "tr",
     {},
     h("td.number", {}, String(repair.id)),
     h("td", {}, h("a", { href: link("repair", { id: repair.id }) }, repairTitle(repair))),
-    h("td", {}, badge(repair.state), later && h("small", {}, ` changed by ${later}`)),
+    h("td", {}, badge(repair.state), remarks.length > 0 && h("small", {}, ` ${remarks.join(", ")}`)),
     h("td.number", {}, count(sum(handlers, total))),
     h("td", {}, time(repair.createdMicros)),
     h("td", {}, order && [order.reason, h("small", {}, ` ${order.principal}`)]),

@@ -92,28 +92,32 @@ export async function rowsPage(page, cell) {
       service.tables.map((each) => [`${service.name}.${each.name}`, each]),
     ),
   );
+  // An attached database's tables are in no schema. Unpick has only their history.
+  const named = `${cell.service}.${cell.table}`;
+  const isStored = tables.has(named);
+  if (cell.table && !isStored) tables.set(named, { fields: cell.field ? [{ name: cell.field }] : [] });
   const fields = h("span");
   const listFields = () =>
     put(
       fields,
       select(
         { "aria-label": "field" },
-        [["", "Every field"], ...tables.get(chosen.value).fields.map((each) => each.name)],
+        [["", "Every field"], ...(tables.get(chosen.value)?.fields ?? []).map((each) => each.name)],
         cell.field,
       ),
     );
   const chosen = select(
     { "aria-label": "table", onchange: listFields },
     [...tables.keys()],
-    `${cell.service}.${cell.table}`,
+    named,
   );
   const key = h("input", { name: "key", placeholder: "Key, or empty to browse", value: cell.key });
   listFields();
   const show = () => {
-    const [service, name] = chosen.value.split(".");
+    const [service, ...name] = chosen.value.split(".");
     const address = link("rows", {
       service,
-      table: name,
+      table: name.join("."),
       key: key.value,
       field: fields.firstChild.value,
     });
@@ -124,7 +128,7 @@ export async function rowsPage(page, cell) {
     h("h1", {}, "Rows"),
     h("p.lead", {}, "See who wrote a value, and what repairs made of it."),
     form("form.inline", show, chosen, key, fields, h("button.primary", { type: "submit" }, "Show")),
-    cell.table && cell.key && current(cell),
+    isStored && cell.key && current(cell),
     cell.table && listing(cell),
   ];
 }

@@ -1,5 +1,6 @@
 package dev.unpick.model;
 
+import dev.unpick.model.attach.Attached;
 import dev.unpick.sdk.Declaration;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -109,8 +110,10 @@ public final class Deployment {
     Integer number = tables.get(table);
     if (number == null) {
       throw new IllegalArgumentException(
-          "%s has no table %s. It has: %s"
-              .formatted(name(), table, new TreeSet<>(tables.keySet())));
+          Attached.is(service())
+              ? "%s is an attached database. Read and write %s there".formatted(name(), table)
+              : "%s has no table %s. It has: %s"
+                  .formatted(name(), table, new TreeSet<>(tables.keySet())));
     }
     return number;
   }

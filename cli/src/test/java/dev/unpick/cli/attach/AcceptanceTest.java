@@ -1,7 +1,5 @@
 package dev.unpick.cli.attach;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,8 @@ import dev.unpick.lab.attach.BoundaryBench;
 import dev.unpick.testsupport.Ports;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -60,7 +60,9 @@ class AcceptanceTest {
 
   private static String boundary(int code, String... options) {
     TestPostgres.assumeInstalled();
-    var all = new ArrayList<>(List.of("--orders=60", "--writers=8", "--cost-rounds=0", "--ports=" + ports()));
+    var all =
+        new ArrayList<>(
+            List.of("--orders=60", "--writers=8", "--cost-rounds=0", "--ports=" + ports()));
     all.addAll(List.of(options));
     var output = new StringWriter();
     int exit =

@@ -70,14 +70,15 @@ public final class BoundaryBench extends TerminalCommand {
         var receivers = new Receivers();
         var firm = new Firm(opened, receivers, figures, new Night(all, seed))) {
       firm.open(
-          withoutDerive ? ShopSql.RULES.replaceFirst("(?s)derive.*(?=send)", "") : ShopSql.RULES, restores);
+          withoutDerive ? ShopSql.RULES.replaceFirst("(?s)derive.*(?=send)", "") : ShopSql.RULES,
+          restores);
       terminal.progress("Playing the night");
       firm.playNight();
       terminal.progress("Repairing");
       firm.repair(writers, faults);
       terminal.progress("Checking, after " + figures.number("repair_s") + " s");
       firm.check();
- firm.verify();
+      firm.verify();
       if (costRounds > 0) {
         firm.measureCost(all, writers, costRounds);
       }

@@ -82,7 +82,9 @@ final class Firm implements AutoCloseable {
     site.startNodes(
         NamedProvider.entryOf(new Billing())
             + receivers.connectors()
-            + (backedUp ? "backup: {url: %s}\n".formatted(Files.createDirectory(site.backup())) : "")
+            + (backedUp
+                ? "backup: {url: %s}\n".formatted(Files.createDirectory(site.backup()))
+                : "")
             + "services:\n"
             + "  - {name: shop, attached: true, calls: [billing.bill]}\n"
             + "  - {name: billing, partitions: 2}\n");
@@ -97,7 +99,9 @@ final class Firm implements AutoCloseable {
       site.primary().run(SHOP, lacking.replaceFirst("^.*(Run|once):", ""));
     }
     ProcessBuilder install = site.attachCommand("install", SHOP);
-    install.command().addAll(List.of("--pool=" + POOL, "--rules=" + site.folder.resolve(RULES_FILE)));
+    install
+        .command()
+        .addAll(List.of("--pool=" + POOL, "--rules=" + site.folder.resolve(RULES_FILE)));
     Programs.run(install);
     site.startAdapter(SHOP);
   }
@@ -267,10 +271,17 @@ final class Firm implements AutoCloseable {
 
   /** The operator accepts that other readers are not traced, and has the repair signed. */
   void verify() throws Exception {
-    site.inspect().questions().forEach(it -> site.inspect().closeQuestion(it.id(), null, "A benchmark"));
+    site.inspect()
+        .questions()
+        .forEach(it -> site.inspect().closeQuestion(it.id(), null, "A benchmark"));
     long start = System.nanoTime();
     ProcessBuilder command =
-        site.command("verify", "1", site.dbOption(SHOP), "--folder=" + site.folder, "--out=" + site.folder.resolve("report.json"));
+        site.command(
+            "verify",
+            "1",
+            site.dbOption(SHOP),
+            "--folder=" + site.folder,
+            "--out=" + site.folder.resolve("report.json"));
     int exit = site.launch(command, "signing.log").waitFor();
     figures.put("verify_s", secondsSince(start)).error("unverified", exit == 0 ? 0 : 1);
   }

@@ -99,7 +99,10 @@ public final class Night {
     }
   }
 
-  /** One more customer orders an item whose price the agent has tripled, and is billed. Returns its id. */
+  /**
+   * One more customer orders an item whose price the agent has tripled, and is billed. Returns its
+   * id.
+   */
   public String orderLate(Till till) throws SQLException {
     String id = "late-" + lateOrders.incrementAndGet();
     String sku = tripled.get(tripled.size() - 1 - random.nextInt(Math.ceilDiv(tripled.size(), 2)));

@@ -1,15 +1,15 @@
 package dev.unpick.lab.attach;
 
-import dev.unpick.model.view.Page;
-import dev.unpick.model.view.DecisionFilter;
-import dev.unpick.model.view.DecisionGroup;
-import dev.unpick.model.view.Decision;
-import dev.unpick.lab.postgres.Programs;
-import java.time.Instant;
-import dev.unpick.lab.bench.Figures;
-import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
 
+import dev.unpick.lab.bench.Figures;
+import dev.unpick.lab.postgres.Programs;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.Page;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -23,7 +23,9 @@ record Restores(Site site, Firm firm, Figures figures) {
     Instant moment = Instant.now();
     firm.orderLate(LOST_ORDERS);
     site.restoreNodes(moment);
-    site.await("the lost bills", () -> firm.wrongInvoices() == 0 && asked("outcome-unknown").size() >= 2 * LOST_ORDERS);
+    site.await(
+        "the lost bills",
+        () -> firm.wrongInvoices() == 0 && asked("outcome-unknown").size() >= 2 * LOST_ORDERS);
     firm.orderLate(1);
     figures.error("out_of_pocket_after_restoring_unpick", firm.outOfPocket());
   }
@@ -38,7 +40,9 @@ record Restores(Site site, Firm firm, Figures figures) {
     String listed = asked("wrong-row").stream().map(Decision::detail).collect(joining());
     figures
         .error("out_of_pocket_after_restoring_database", firm.outOfPocket())
-        .error("lost_bills_not_listed", lost.stream().filter(it -> !listed.contains("bills " + it + ")")).count());
+        .error(
+            "lost_bills_not_listed",
+            lost.stream().filter(it -> !listed.contains("bills " + it + ")")).count());
   }
 
   private List<Decision> asked(String cause) {

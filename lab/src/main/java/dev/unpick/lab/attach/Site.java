@@ -1,14 +1,12 @@
 package dev.unpick.lab.attach;
 
-import java.time.temporal.ChronoUnit;
-import dev.unpick.storage.file.Folders;
-import dev.unpick.client.wire.Backups;
-import dev.unpick.backup.Backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.unpick.backup.Backup;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.Backups;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.lab.postgres.Programs;
 import dev.unpick.model.Json;
@@ -21,12 +19,14 @@ import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
+import dev.unpick.storage.file.Folders;
 import dev.unpick.terminal.CommandFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -134,13 +134,18 @@ final class Site implements AutoCloseable {
   void restoreNodes(Instant moment) throws Exception {
     try (Backup backup = Backup.open(backup().toString())) {
       long micros = ChronoUnit.MICROS.between(Instant.EPOCH, moment);
-      await("the backup", () -> backup.windows().values().stream().anyMatch(it -> it.getLast().latestMicros() > micros));
+      await(
+          "the backup",
+          () ->
+              backup.windows().values().stream()
+                  .anyMatch(it -> it.getLast().latestMicros() > micros));
     }
     requireNonNull(nodes).kill();
     nodes.cluster().nodes().forEach(node -> Folders.delete(node.data()));
     Programs.run(command("restore", "--from=" + backup(), "--at=" + moment));
     nodes.up(_ -> {});
-    UnpickClient.await(operator().releaseRestore(new Backups.Release("The old cluster is gone", true)));
+    UnpickClient.await(
+        operator().releaseRestore(new Backups.Release("The old cluster is gone", true)));
   }
 
   void startOldPrimary() throws IOException, InterruptedException {

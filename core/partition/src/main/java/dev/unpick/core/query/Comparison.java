@@ -74,7 +74,8 @@ final class Comparison {
   private static String note(Revision revision) {
     Doubt doubt = revision.isDormant() ? null : revision.doubt();
     if (doubt != null) {
-      String kept = revision.restoresIncompleteRow() ? "Seen to" : "Kept as recorded";
+      String how = doubt.cause() == Doubt.Cause.WRONG_ROW ? "Kept" : "Kept as recorded";
+      String kept = revision.restoresIncompleteRow() ? "Seen to" : how;
       return (doubt.kept() ? kept + ", by a decision. " : "") + doubt.detail();
     }
     if (revision.wouldSucceed()) {

@@ -58,7 +58,10 @@ public enum DecisionCause {
   private static final Option KEEP_AS_EARLIER =
       new Option("keep", "It came before the order, or is sound all the same. Nothing changes.");
   private static final Option KEEP_WRITTEN =
-      new Option("keep", "What it wrote stands, but for its updates of rows that are now gone.");
+      new Option(
+          "keep",
+          "What it wrote stands, but for the cells that rules have worked out again, and its"
+              + " updates of rows that are now gone.");
 
   private static final Option RECAST =
       new Option(
