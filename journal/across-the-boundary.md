@@ -54,6 +54,31 @@ Marking the cell, so that later writes count as differences by themselves, would
 
 The first design listed unexplained writes until a day after the undo. Each discount would then reopen a closed question. The list ends at the undo, and a later write is asked about only if an undone value explains it.
 
+The number of decisions has not fallen, and that is on purpose. A night of any size takes six answers. Two ways to ask less were weighed:
+
+| Option | Why not |
+|---|---|
+| Keep `+explained` unasked | An order also has a quantity and a customer, which may follow from the wrong price. And an agreed total can equal the sum by chance. The refunds would leave on a guess |
+| Keep `+beside` unasked | No rule says that a column is independent. It would need a new declaration, whose mistakes nothing could check |
+
+## Verifying
+
+`verify` left attached transactions out. Without that exemption the oracle lacked two rules: a transaction's question is its handler's answer, and a transaction that is recorded after a revocation need not have been made after it.
+Every test of an attached database now ends with the oracle's check. Its first run over 302 finished repairs differed from the engine once, by that second rule.
+
+That shows Unpick's cells to be right, and says nothing of the database. `--db` closes the gap.
+
+| Option | Result |
+|---|---|
+| Compare the tables with the copy's cells | Not built. The application would have to pause, since the copy is older than any query |
+| Compare the cells with what the engine noted of the database's rows | Not built. Both come from the engine |
+| **Compare the cells with the journal at the copy's last transaction, and the journal's end with the tables** | Built, in the one pass of `attach verify` |
+
+Over those tests it found 28 differences. 26 were true: refused undos, lost ones, and undos that the cluster did not know of. Two were not: a dropped table, and an add to a number of 121 digits, of which Unpick has only a digest. The report now lists both kinds as trusted.
+A row that differs, and that an undo changes after the copy, is a gap and no error. The handler that replays a transaction is the engine's own, so a mistake in `Rederiver` would verify. The second database of `NightTest` is the check on that.
+
+A report is `verified` only once a person has closed each `unseen-readers` question, and its first line still names those tables.
+
 ## Measured
 
 `lab bench boundary`, on a machine that twelve other builds shared, so the times are no benchmark.
@@ -77,6 +102,5 @@ Now each table's question lists every unexplained write from the time in which t
 
 ## Not done
 
-- `verify` still leaves attached transactions out, and says `incomplete`.
 - A value that another writer changed between its read and the commit is unexplained. The benchmark's live writers compete only for stock.
 - The untraced status names tables. Their columns are only in the question's list.
