@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** How far receivers are from what is right, in money by currency. Changes nothing. */
 public final class Balances {
-  private final OutboxStore book;
+  private final OutboxStore store;
   private final Kinds kinds;
   private final Family family;
 
-  Balances(OutboxStore book, Kinds kinds, Family family) {
-    this.book = book;
+  Balances(OutboxStore store, Kinds kinds, Family family) {
+    this.store = store;
     this.kinds = kinds;
     this.family = family;
   }
@@ -30,14 +30,14 @@ public final class Balances {
    * What an effect's receiver has, or is about to get. An earlier repair may not have got through.
    */
   public Run.@Nullable Effect holding(EffectId id, Run.@Nullable Effect recorded) {
-    Entry entry = book.find(id);
+    Entry entry = store.find(id);
     return entry == null || entry.listings.isEmpty() ? recorded : entry.held;
   }
 
   /** The money of an effect that waits for a decision or a step. Null if it does not wait. */
   public @Nullable Map<String, Sum> waiting(EffectId id) {
-    Entry entry = book.find(id);
-    return entry == null || entry.stage != Stage.WAITING
+    Entry entry = store.find(id);
+    return entry == null || entry.stage() != Stage.WAITING
         ? null
         : between(entry.position(), entry.held, entry.wanted);
   }
@@ -53,7 +53,7 @@ public final class Balances {
   }
 
   private Map<String, Sum> sum(EffectId id, long repair, boolean open) {
-    Entry entry = book.find(id);
+    Entry entry = store.find(id);
     return entry == null
         ? Map.of()
         : Sum.byName(family.of(entry).stream().map(member -> lacking(member, repair, open)));
@@ -63,7 +63,7 @@ public final class Balances {
     Entry.Listing listing = entry.listing(repair);
     if (listing == null
         || listing.isOpen() != open
-        || (!open && !entry.isLeftAlone())
+        || (!open && !entry.words.isLeftAlone())
         || entry.listingsFrom(repair).stream()
             .anyMatch(
                 it ->

@@ -38,7 +38,7 @@ final class CausedEffects {
 
   /** Call it once an entry has its new stage. */
   void filed(Entry entry, Stage before) {
-    boolean waits = entry.stage == Stage.WITHHELD && entry.listings.isEmpty();
+    boolean waits = entry.stage() == Stage.WITHHELD && entry.listings.isEmpty();
     if (entry.causedBy != 0
         && (waits || before == Stage.WITHHELD)
         && waiting.set(entry.causedBy, entry.id, waits) != waits) {

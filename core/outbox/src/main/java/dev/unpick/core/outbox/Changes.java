@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** What a repair's change to one effect does to its entry, or would do. It is given wall time. */
 record Changes(
     int partition,
-    OutboxStore book,
+    OutboxStore store,
     Listings listings,
     Kinds kinds,
     Reconciler reconciler,
@@ -29,7 +29,7 @@ record Changes(
       long epoch,
       long now) {
     Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
-    Entry entry = book.spelledOut(idOf(action, subject), before);
+    Entry entry = store.spelledOut(idOf(action, subject), before);
     boolean asksAnew = asksAnew(entry);
     lostSteps.beforeChange(entry, clock.read(now));
     listings.replaced(entry, Status.RE_EXECUTED);
@@ -40,16 +40,16 @@ record Changes(
     if (!Permits.hasBegun(entry)) {
       reconciler.permits.end(entry);
     }
-    entry.askAgainIfLeft();
-    entry.moved = "";
+    entry.words.askAgainIfLeft();
+    entry.words.remark("");
     if (before == null) {
       entry.newAsOfMicros = action.wallMicros();
-      if (isLate(action, subject, now) && !entry.isLeftAlone()) {
-        entry.question = Cause.LATE;
+      if (isLate(action, subject, now) && !entry.words.isLeftAlone()) {
+        entry.words.ask(Cause.LATE);
       }
     }
-    if (asksAnew && entry.question == null) {
-      entry.question = Cause.ASKED_BEFORE;
+    if (asksAnew && entry.words.question() == null) {
+      entry.words.ask(Cause.ASKED_BEFORE);
     }
     listings.openLast(entry, repair, subject);
     derivedEntries.reopen(entry, repair, clock.read(now));
@@ -61,7 +61,7 @@ record Changes(
    * also rests on the earlier ones, so it cannot follow one that has failed.
    */
   private boolean asksAnew(Entry entry) {
-    if (entry.stage == Stage.PARKED
+    if (entry.stage() == Stage.PARKED
         && entry.operation != null
         && !entry.operation.mayHaveArrived()
         && !reconciler.isPosting(entry)
@@ -69,15 +69,19 @@ record Changes(
       return true;
     }
     return reconciler.family.offshootsOf(entry).stream()
-        .filter(it -> it.isOfFailure() && !it.isRight() && (it.stage == Stage.PARKED || it.left))
+        .filter(
+            it ->
+                it.isOfFailure()
+                    && !it.isRight()
+                    && (it.stage() == Stage.PARKED || it.words.isLeft()))
         .anyMatch(reconciler::isAdjustable);
   }
 
   void drafted(EffectId id, long repair) {
-    Entry entry = book.find(id);
-    if (entry != null && entry.stage != Stage.SETTLED && !entry.plans.contains(repair)) {
+    Entry entry = store.find(id);
+    if (entry != null && entry.stage() != Stage.SETTLED && !entry.plans.contains(repair)) {
       entry.plans = Entry.plus(entry.plans, repair);
-      book.save(entry);
+      store.save(entry);
     }
   }
 
@@ -89,7 +93,7 @@ record Changes(
   Run.@Nullable Effect heldNext(
       EffectId id, Run.@Nullable Effect recorded, Run.@Nullable Effect after) {
     Run.Effect held = onRecord(id, recorded);
-    Entry unheard = unheard(id, book.find(id), held, after);
+    Entry unheard = unheard(id, store.find(id), held, after);
     List<Holding> stated = unheard == null ? null : reconciler.lostHoldings.stated(unheard);
     if (unheard == null || stated == null) {
       return held;
@@ -98,7 +102,7 @@ record Changes(
   }
 
   private Run.@Nullable Effect onRecord(EffectId id, Run.@Nullable Effect recorded) {
-    Entry entry = book.find(id);
+    Entry entry = store.find(id);
     if (entry == null) {
       return recorded;
     }
@@ -113,7 +117,7 @@ record Changes(
       Action action, Run.@Nullable Effect before, Run.@Nullable Effect after, long now) {
     Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
     EffectId id = idOf(action, subject);
-    Entry entry = book.find(id);
+    Entry entry = store.find(id);
     if (entry != null && entry.operation != null) {
       Operation carried = Objects.requireNonNull(reconciler.carrierOf(entry).operation);
       if (carried.mayHaveArrived() && carried.cause != null) {
@@ -122,7 +126,7 @@ record Changes(
     }
     Entry unheard = unheard(id, entry, onRecord(id, before), after);
     if (unheard != null
-        && (unheard.isUnsure() || reconciler.lostHoldings.stated(unheard) == null)) {
+        && (unheard.doubts.isUnsure() || reconciler.lostHoldings.stated(unheard) == null)) {
       return new Tally.Outside(0, 0, 0, 1);
     }
     Run.Effect held = heldNext(id, before, after);
@@ -130,12 +134,16 @@ record Changes(
       return new Tally.Outside(1, 0, 0, 0);
     }
     if (entry != null
-        && (entry.isLeftAlone() || entry.question == Cause.ASKED_BEFORE || asksAnew(entry))) {
+        && (entry.words.isLeftAlone()
+            || entry.words.question() == Cause.ASKED_BEFORE
+            || asksAnew(entry))) {
       return new Tally.Outside(0, 0, 0, 1);
     }
     if (held == null) {
       boolean late =
-          before == null ? isLate(action, subject, now) : entry != null && entry.question != null;
+          before == null
+              ? isLate(action, subject, now)
+              : entry != null && entry.words.question() != null;
       return late ? new Tally.Outside(0, 0, 0, 1) : new Tally.Outside(0, 1, 0, 0);
     }
     Entry holder = entry == null ? new Entry(id) : entry;
@@ -151,17 +159,18 @@ record Changes(
     Entry changed;
     if (entry == null || entry.implied) {
       changed = new Entry(id);
-      changed.unheard = book.unheardOf(id);
-    } else if (entry.unheard == null && !entry.isKeyGuessed) {
+      changed.doubts.doubt(store.unheardOf(id));
+    } else if (entry.doubts.unheard() == null && !entry.doubts.isKeyGuessed()) {
       return null;
     } else {
       changed = EntryCodec.ENTRY.decode(EntryCodec.ENTRY.encode(entry));
-      changed.hadOtherGoal |= entry.unheard != null && !entry.isRight();
+      changed.doubts.turnedIf(entry.doubts.isUnheard() && !entry.isRight());
       changed.operation = null;
     }
     changed.held = held;
     changed.wanted = after;
-    boolean asks = changed.unheard != null && (changed.hadOtherGoal || !changed.isRight());
+    boolean asks =
+        changed.doubts.isUnheard() && (changed.doubts.hadOtherGoal() || !changed.isRight());
     return asks || reconciler.lostHoldings.lacksKey(changed) ? changed : null;
   }
 

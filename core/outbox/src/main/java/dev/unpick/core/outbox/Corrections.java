@@ -5,7 +5,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a correction that is confirmed means for the {@link Family} of its message. */
-record Corrections(OutboxStore book, Reconciler reconciler, Family family) {
+record Corrections(OutboxStore store, Reconciler reconciler, Family family) {
   /** Records that what an entry holds is about to be corrected. */
   ConfirmedCorrection note(Entry entry, String key, Run.@Nullable Effect after) {
     Entry origin = family.originOf(entry);
@@ -22,7 +22,7 @@ record Corrections(OutboxStore book, Reconciler reconciler, Family family) {
     if (entry.listings.stream().noneMatch(Entry.Listing::mayBeCompensated)) {
       entry.correctedAgain(key);
     }
-    book.save(origin);
+    store.save(origin);
     return told;
   }
 
@@ -48,7 +48,9 @@ record Corrections(OutboxStore book, Reconciler reconciler, Family family) {
           reconciler.giveUp(other, "A later correction has made up for it", now);
         }
       } else if (isWithdrawn) {
-        other.question = other.isRight() ? Cause.NOT_LOST : other.question;
+        if (other.isRight()) {
+          other.words.ask(Cause.NOT_LOST);
+        }
         other.wanted = null;
         reconciler.reconcile(other, now);
       }

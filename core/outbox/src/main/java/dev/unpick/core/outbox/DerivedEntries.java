@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The entries for what a receiver has of an effect besides what the effect's own entry says: what a
  * failed compensation did not take back, and what was set aside for another.
  */
-record DerivedEntries(OutboxStore book, Listings listings, Reconciler reconciler) {
+record DerivedEntries(OutboxStore store, Listings listings, Reconciler reconciler) {
   /**
    * The old status stands. What the receiver turns out to hold becomes an effect of its own.
    *
@@ -43,7 +43,7 @@ record DerivedEntries(OutboxStore book, Listings listings, Reconciler reconciler
       origin.held = believed;
       reconciler.reconcile(origin, now);
     }
-    linked.question = report.question;
+    linked.words.ask(report.words.question());
     listings.open(linked, repair, sent);
     reconciler.reconcile(linked, now);
     if (!linked.isRight() && reconciler.isAdjustable(linked)) {
@@ -54,12 +54,12 @@ record DerivedEntries(OutboxStore book, Listings listings, Reconciler reconciler
   /** A step that has yet to leave rests on the adjustment that has failed. */
   private void askBeforeNextStep(Entry origin, long now) {
     if (origin.isRight()
-        || origin.left
-        || origin.question != null
+        || origin.words.isLeft()
+        || origin.words.question() != null
         || reconciler.carrierOf(origin).isUnderWay()) {
       return;
     }
-    origin.question = Cause.ASKED_BEFORE;
+    origin.words.ask(Cause.ASKED_BEFORE);
     if (origin.operation == null) {
       reconciler.reconcile(origin, now);
     } else {
@@ -78,7 +78,7 @@ record DerivedEntries(OutboxStore book, Listings listings, Reconciler reconciler
   /** An effect's own first failure in a repair has a plain name, and any other a marked one. */
   private Entry failureOf(Entry entry, EffectId reported, Entry.Listing listing) {
     EffectId plain = entry.linkedId(listing.repair());
-    if (entry.id.equals(reported) && book.find(plain) == null) {
+    if (entry.id.equals(reported) && store.find(plain) == null) {
       var linked = new Entry(plain);
       linked.key = entry.key;
       linked.linkedTo = Objects.requireNonNullElse(entry.linkedTo, entry.id.name());
@@ -96,7 +96,7 @@ record DerivedEntries(OutboxStore book, Listings listings, Reconciler reconciler
         EarlierCorrections.told(origin, reconciler).stream()
             .map(it -> it.message().equals(message) ? it.failedIf(failed) : it)
             .toList();
-    book.save(origin);
+    store.save(origin);
   }
 
   /** What a message should say that the origin has given away, if its taker is not on record. */
@@ -108,7 +108,7 @@ record DerivedEntries(OutboxStore book, Listings listings, Reconciler reconciler
 
   /** A repair has changed an effect, and has to start from all that its receiver has. */
   void reopen(Entry origin, long repair, long now) {
-    book.save(origin);
+    store.save(origin);
     for (Entry offshoot : family().offshootsOf(origin)) {
       if (offshoot.operation == null && (offshoot.held == null || offshoot.isRight())) {
         continue;
@@ -137,8 +137,10 @@ record DerivedEntries(OutboxStore book, Listings listings, Reconciler reconciler
     Entry origin = family().originOf(behind);
     // A doubt that was left has to end after all, since it decides what is to be said.
     for (Entry other : family().of(origin)) {
-      if (other.left && family().isOneMessage(behind, other) && family().isUnderWay(other)) {
-        other.left = false;
+      if (other.words.isLeft()
+          && family().isOneMessage(behind, other)
+          && family().isUnderWay(other)) {
+        other.words.takeUp();
         reconciler.reconcile(other, now);
       }
     }
@@ -149,7 +151,7 @@ record DerivedEntries(OutboxStore book, Listings listings, Reconciler reconciler
         }
       }
     }
-    if (behind.stage == Stage.BEHIND && !family().isBehind(behind)) {
+    if (behind.stage() == Stage.BEHIND && !family().isBehind(behind)) {
       reconciler.reconcile(behind, now);
     }
   }
@@ -165,14 +167,14 @@ record DerivedEntries(OutboxStore book, Listings listings, Reconciler reconciler
       offshoot.wanted = origin.wanted;
       offshoot.wanted = offshoot.corrected();
     }
-    if (offshoot.left) {
+    if (offshoot.words.isLeft()) {
       relist(origin, offshoot, repair);
     }
     reconciler.reconcile(offshoot, now);
   }
 
   private void relist(Entry origin, Entry offshoot, long repair) {
-    offshoot.askAgainIfLeft();
+    offshoot.words.askAgainIfLeft();
     offshoot.epoch = origin.epoch;
     listings.open(offshoot, repair, offshoot.subject());
   }
@@ -189,10 +191,10 @@ record DerivedEntries(OutboxStore book, Listings listings, Reconciler reconciler
     origin.release = offshoot.release;
     String key = offshoot.inherited.get(offshoot.heldOperation);
     origin.heldOperation = key == null ? offshoot.heldOperation : origin.inherit(key);
-    if (offshoot.isLeftAlone()) {
-      origin.question = Cause.LEFT_BEFORE;
+    if (offshoot.words.isLeftAlone()) {
+      origin.words.ask(Cause.LEFT_BEFORE);
     }
-    book.save(origin);
+    store.save(origin);
     reconciler.giveUp(offshoot, "What was sent has passed to " + origin.id, now);
     return true;
   }

@@ -28,7 +28,7 @@ final class Dispatcher {
   private static final long CODE_POLL_MICROS = 1_000_000;
 
   private final Settings settings;
-  private final OutboxStore book;
+  private final OutboxStore store;
   private final Lanes lanes;
   private final Kinds kinds;
   private final Reconciler reconciler;
@@ -48,27 +48,17 @@ final class Dispatcher {
   private @Nullable Activation active;
   private final Map<Stage, Sweep> sweeps = new EnumMap<>(Stage.class);
 
-  Dispatcher(
-      Settings settings,
-      OutboxStore book,
-      Lanes lanes,
-      Kinds kinds,
-      Reconciler reconciler,
-      LateNews lateNews,
-      DerivedEntries derivedEntries,
-      Operations operations,
-      SteadyClock clock,
-      Outbox.Host host) {
-    this.clock = clock;
-    this.settings = settings;
-    this.book = book;
-    this.lanes = lanes;
-    this.kinds = kinds;
-    this.reconciler = reconciler;
-    this.lateNews = lateNews;
-    this.derivedEntries = derivedEntries;
-    this.operations = operations;
-    this.host = host;
+  Dispatcher(OutboxParts parts) {
+    clock = parts.clock;
+    settings = parts.settings;
+    store = parts.store;
+    lanes = parts.lanes;
+    kinds = parts.kinds;
+    reconciler = parts.reconciler;
+    lateNews = parts.lateNews;
+    derivedEntries = parts.derivedEntries;
+    operations = parts.operations;
+    host = parts.host;
     for (Stage stage :
         List.of(
             Stage.GATHERING,
@@ -79,10 +69,10 @@ final class Dispatcher {
             Stage.BEHIND,
             Stage.AWAITING_REVIEW,
             Stage.WAITING)) {
-      sweeps.put(stage, new Sweep(book, stage));
+      sweeps.put(stage, new Sweep(store, stage));
     }
     for (int lane = 0; lane < lanes.count(); lane++) {
-      for (EffectId id : book.page(Stage.IN_FLIGHT, lane, null, Integer.MAX_VALUE)) {
+      for (EffectId id : store.queues.page(Stage.IN_FLIGHT, lane, null, Integer.MAX_VALUE)) {
         lanes.get(lane).inherit(id);
       }
     }
@@ -105,7 +95,9 @@ final class Dispatcher {
     sweeps.values().forEach(sweep -> sweep.advance(MAX_PER_PUMP, id -> reconsider(id, now)));
     growth.drained();
     EffectId due;
-    for (int i = 0; i < MAX_PER_PUMP && !growth.isFull() && (due = book.due(now)) != null; i++) {
+    for (int i = 0;
+        i < MAX_PER_PUMP && !growth.isFull() && (due = store.queues.due(now)) != null;
+        i++) {
       reconciler.reconcile(take(due), now);
     }
     growth.drained();
@@ -140,7 +132,7 @@ final class Dispatcher {
   }
 
   private Entry take(EffectId id) {
-    Entry entry = book.get(id);
+    Entry entry = store.get(id);
     growth.add(charsOf(entry));
     return entry;
   }
@@ -157,7 +149,7 @@ final class Dispatcher {
     if (Math.abs(now - heldPausedMicros) < HELD_PAUSE_MICROS) {
       return;
     }
-    List<EffectId> page = book.page(Stage.HELD, 0, heldCursor, MAX_PER_PUMP);
+    List<EffectId> page = store.queues.page(Stage.HELD, 0, heldCursor, MAX_PER_PUMP);
     heldCursor = page.size() < MAX_PER_PUMP ? null : page.getLast();
     heldPausedMicros = now;
     for (EffectId id : page) {
@@ -182,28 +174,29 @@ final class Dispatcher {
 
   /** Whether some effects of a stage have yet to learn that. */
   boolean isWaking(Stage stage) {
-    return Objects.requireNonNull(sweeps.get(stage)).isDue() && book.first(stage, 0) != null;
+    return Objects.requireNonNull(sweeps.get(stage)).isDue()
+        && store.queues.first(stage, 0) != null;
   }
 
   private boolean reconsider(EffectId id, long now) {
     Entry entry = take(id);
-    if (entry.stage == Stage.BEHIND) {
+    if (entry.stage() == Stage.BEHIND) {
       derivedEntries.catchUp(entry, now);
       return !growth.isFull();
     }
-    if (entry.stage == Stage.GATHERING && reconciler.mayPostAgain(entry)) {
+    if (entry.stage() == Stage.GATHERING && reconciler.mayPostAgain(entry)) {
       reconciler.abandon(entry, now);
       return !growth.isFull();
     }
     // A decision's delay must not turn the correction of what a receiver has into its withdrawal.
-    boolean waitedAsNew = entry.stage == Stage.WAITING && entry.corrected() == null;
-    if ((entry.stage == Stage.WITHHELD || waitedAsNew)
+    boolean waitedAsNew = entry.stage() == Stage.WAITING && entry.corrected() == null;
+    if ((entry.stage() == Stage.WITHHELD || waitedAsNew)
         && !reconciler.isWithheld(entry)
         && hasBecomeLate(entry, now)) {
-      entry.question = Cause.LATE;
+      entry.words.ask(Cause.LATE);
     }
     Cause cause =
-        entry.stage == Stage.PARKED ? reconciler.causeOf(reconciler.carrierOf(entry)) : null;
+        entry.stage() == Stage.PARKED ? reconciler.causeOf(reconciler.carrierOf(entry)) : null;
     if (cause == null || reconciler.lostHoldings.isStated(entry)) {
       reconciler.reconcile(entry, now);
     }
@@ -218,7 +211,7 @@ final class Dispatcher {
     }
     LongPredicate isLateAt = at -> kinds.isLate(entry.position(), wanted, at - entry.newAsOfMicros);
     return isLateAt.test(clock.toWall(now))
-        && entry.decisions.stream().noneMatch(word -> isLateAt.test(word.atMicros()));
+        && entry.words.decisions().stream().noneMatch(word -> isLateAt.test(word.atMicros()));
   }
 
   private void giveUpOnSilent(Lane lane, long now) {
@@ -234,12 +227,12 @@ final class Dispatcher {
   private boolean drain(Lane lane, Stage stage, long now) {
     for (int i = 0; i < MAX_PER_PUMP && !growth.isFull(); i++) {
       EffectId id =
-          book.after(stage, lane.number, stage == Stage.FAILING ? lane.lastFailing : null);
+          store.queues.after(stage, lane.number, stage == Stage.FAILING ? lane.lastFailing : null);
       if (id == null || !lanes.tuned(lane).hasRoom(stage, now)) {
         return id == null;
       }
       lane.lastFailing = stage == Stage.FAILING ? id : lane.lastFailing;
-      Entry entry = book.get(id);
+      Entry entry = store.get(id);
       boolean prepared = prepare(entry, now);
       long chars = charsOf(entry);
       growth.add(chars);
@@ -279,8 +272,9 @@ final class Dispatcher {
     if (operation == null) {
       operation = operations.open(declared, entry, now);
     }
-    if (entry.isUnsure() && !operation.mayHaveArrived() && operation.cause == null) {
-      Retries.doubtSince(declared.kind(), operation, entry.unsureSinceMicros, LostSteps.UNSURE);
+    if (entry.doubts.isUnsure() && !operation.mayHaveArrived() && operation.cause == null) {
+      Retries.doubtSince(
+          declared.kind(), operation, entry.doubts.unsureSinceMicros(), LostSteps.UNSURE);
     }
     Retries.choose(declared.kind(), operation, false, clock, now);
     return operation.cause == null;
@@ -290,18 +284,19 @@ final class Dispatcher {
     Operation operation = Objects.requireNonNull(entry.operation);
     EffectKind<?> kind = reconciler.kindOrThrow(entry);
     long since =
-        Math.min(operation.firstSeenMicros, entry.isUnsure() ? entry.unsureSinceMicros : now);
+        Math.min(
+            operation.firstSeenMicros,
+            entry.doubts.isUnsure() ? entry.doubts.unsureSinceMicros() : now);
     long inDoubtSince = operation.mayHaveArrived() ? Math.max(1, clock.toWall(since)) : 0;
-    if (!entry.listings.isEmpty() && book.unheardOf(entry.id) != null) {
+    if (!entry.listings.isEmpty() && store.unheardOf(entry.id) != null) {
       // A handler may have lost that it ran the same, under the key of a lost history.
-      inDoubtSince = LostSteps.ANY_TIME;
+      inDoubtSince = LossDoubts.ANY_TIME;
     }
     long deadline = Retries.begin(kind, operation, now);
     Attempt.Verb verb =
         operation.step == Operation.Step.VOID ? Attempt.Verb.VOID : Attempt.Verb.SEND;
     if (!operation.lookingUp && operation.step != Operation.Step.CORRECT) {
-      entry.isKeyGuessed = false;
-      entry.leftInLoss = false;
+      entry.doubts.sendsAnew();
     }
     host.dispatch(
         new Attempt(
@@ -315,12 +310,12 @@ final class Dispatcher {
             operation.payload(),
             operations.amends(entry),
             clock.toWall(deadline)));
-    lane.started(entry.id, entry.stage, chars, deadline + Attempt.MAX_DURATION_MICROS, now);
+    lane.started(entry.id, entry.stage(), chars, deadline + Attempt.MAX_DURATION_MICROS, now);
     reconciler.launch(entry, host.clock());
   }
 
   void attempted(OutboxCommand.Attempted report, long now) {
-    Entry entry = book.find(report.effect());
+    Entry entry = store.find(report.effect());
     Operation operation = entry == null ? null : entry.operation;
     if (entry == null || operation == null || !operation.owns(report.number())) {
       if (entry != null && report.outcome().isCarriedOut()) {
@@ -334,15 +329,15 @@ final class Dispatcher {
     if (outcome.kind() == Outcome.Kind.CUT_SHORT) {
       // A late one settles its question, since nothing would ask again.
       boolean isAwaited =
-          entry.stage == Stage.IN_FLIGHT && report.number() == operation.latestAttempt();
+          entry.stage() == Stage.IN_FLIGHT && report.number() == operation.latestAttempt();
       Kinds.Declared declared = isAwaited ? kinds.of(entry) : null;
       outcome =
           declared == null
               ? Outcome.done("")
               : Retries.ofCutShort(declared.kind(), operation, outcome, now);
     }
-    if (entry.stage == Stage.IN_FLIGHT && report.number() == operation.latestAttempt()) {
-      lanes.get(entry.lane).heard(outcome, now);
+    if (entry.stage() == Stage.IN_FLIGHT && report.number() == operation.latestAttempt()) {
+      lanes.get(entry.place.lane()).heard(outcome, now);
       end(entry, outcome, now);
     } else if (outcome.kind() == Outcome.Kind.DONE) {
       reconciler.complete(entry, outcome.text(), now);
@@ -353,7 +348,7 @@ final class Dispatcher {
 
   /** The only attempt that was in doubt has reported after all, whatever has been tried since. */
   private void hearLate(Entry entry, Operation operation, Outcome outcome, long now) {
-    if (entry.stage == Stage.IN_FLIGHT && !operation.lookingUp) {
+    if (entry.stage() == Stage.IN_FLIGHT && !operation.lookingUp) {
       // A repeat is on its way, and its outcome is the one that counts.
       operation.doubt = Operation.NO_DOUBT;
       operation.pending = outcome.kind() == Outcome.Kind.PENDING;

@@ -29,13 +29,13 @@ final class EarlierCorrections {
   private static final int ENTRIES_PER_PUMP = 256;
 
   private final Staging staging;
-  private final OutboxStore book;
+  private final OutboxStore store;
   private final Kinds kinds;
   private final Register<String> nextKey;
 
-  EarlierCorrections(Staging staging, OutboxStore book, Kinds kinds) {
+  EarlierCorrections(Staging staging, OutboxStore store, Kinds kinds) {
     this.staging = staging;
-    this.book = book;
+    this.store = store;
     this.kinds = kinds;
     nextKey = nextKey(staging);
   }
@@ -65,12 +65,12 @@ final class EarlierCorrections {
         staging.store().scan(OutboxStore.ENTRIES, from, null, Quota.page(ENTRIES_PER_PUMP));
     for (Store.Entry stored : page) {
       Entry entry = EntryCodec.ENTRY.decode(stored.value());
-      if (!entry.decisions.isEmpty()) {
-        book.retained(List.of(entry.id)).forEach(book::keepIfAnswered);
+      if (!entry.words.decisions().isEmpty()) {
+        store.retained(List.of(entry.id)).forEach(store::keepIfAnswered);
       }
       entry.listings.stream()
           .filter(this::isOne)
-          .forEach(listing -> book.corrected(List.of(entry), setOf(listing)));
+          .forEach(listing -> store.corrected(List.of(entry), setOf(listing)));
     }
     nextKey.set(page.isEmpty() ? DONE : HexFormat.of().formatHex(page.getLast().key()) + "00");
   }
@@ -90,7 +90,7 @@ final class EarlierCorrections {
       throw new Refusal(
           Problem.UNAVAILABLE, "The corrections from before the upgrade are still being read");
     }
-    return book.correctedBy(setOf(listing));
+    return store.correctedBy(setOf(listing));
   }
 
   /** An origin's corrections, with those that only its listings show put before the others. */
@@ -115,7 +115,7 @@ final class EarlierCorrections {
       Run.Effect after =
           !since.isEmpty() ? since.getFirst().before() : isHeld ? origin.held : listing.right();
       // A failure that has been made up for counts no more.
-      Entry failure = reconciler.family.book().find(origin.linkedId(listing.repair()));
+      Entry failure = reconciler.family.store().find(origin.linkedId(listing.repair()));
       boolean failed = failure != null && failure.held != null && !failure.isRight();
       all.addFirst(
           new ConfirmedCorrection(

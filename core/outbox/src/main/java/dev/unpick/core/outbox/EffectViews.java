@@ -14,26 +14,20 @@ import org.jspecify.annotations.Nullable;
 
 /** What operators and monitoring read of an outbox. */
 public final class EffectViews {
-  private final OutboxStore book;
+  private final OutboxStore store;
   private final Listings listings;
   private final CausedEffects caused;
   private final Questions questions;
   private final Sampler sampler;
   private final Family family;
 
-  EffectViews(
-      OutboxStore book,
-      Listings listings,
-      CausedEffects caused,
-      Questions questions,
-      Sampler sampler,
-      Family family) {
-    this.family = family;
-    this.book = book;
-    this.listings = listings;
-    this.caused = caused;
-    this.questions = questions;
-    this.sampler = sampler;
+  EffectViews(OutboxParts parts) {
+    family = parts.reconciler.family;
+    store = parts.store;
+    listings = parts.listings;
+    caused = parts.causedEffects;
+    questions = parts.questions;
+    sampler = new Sampler(parts.store, parts.lanes, parts.clock);
   }
 
   /**
@@ -43,15 +37,15 @@ public final class EffectViews {
    */
   public List<EffectView> listed(long repair, @Nullable EffectId after, int limit) {
     var views = new ArrayList<EffectView>();
-    for (Entry entry : book.answeredAndExpired(repair, after, limit)) {
+    for (Entry entry : store.answeredAndExpired(repair, after, limit)) {
       views.add(questions.view(entry, Objects.requireNonNull(entry.listing(repair))));
     }
     // Entries expire oldest first, so those that are gone are skipped in one step.
-    EffectId start = book.firstRetained();
+    EffectId start = store.firstRetained();
     boolean resumes =
         after != null && start.action().position().isBefore(after.action().position());
     for (EffectId id : listings.page(repair, resumes ? after : start, limit - views.size())) {
-      Entry entry = book.get(id);
+      Entry entry = store.get(id);
       views.add(questions.view(entry, Objects.requireNonNull(entry.listing(repair))));
     }
     return views;
@@ -74,7 +68,7 @@ public final class EffectViews {
   public List<EffectView> listedOrCaused(long repair, @Nullable EffectId after, int limit) {
     Stream<EffectView> waiting =
         caused.page(repair, after, limit).stream()
-            .map(book::get)
+            .map(store::get)
             .map(it -> questions.view(it, Entry.Listing.pending(repair, it.subject(), it.wanted)));
     return Stream.concat(listed(repair, after, limit).stream(), waiting)
         .sorted(Comparator.comparing(EffectView::id, OutboxStore.ORDER))
@@ -84,16 +78,16 @@ public final class EffectViews {
 
   /** A page of the effects that wait for a person, live ones too, oldest first. */
   public List<EffectView> awaitingDecision(@Nullable EffectId after, int limit) {
-    return book.page(Stage.PARKED, 0, after, limit).stream()
-        .map(book::get)
+    return store.queues.page(Stage.PARKED, 0, after, limit).stream()
+        .map(store::get)
         .map(questions::view)
         .toList();
   }
 
   /** One effect, or null unless it waits for a person. */
   public @Nullable EffectView awaiting(EffectId id) {
-    Entry entry = book.find(id);
-    return entry == null || entry.stage != Stage.PARKED ? null : questions.view(entry);
+    Entry entry = store.find(id);
+    return entry == null || entry.stage() != Stage.PARKED ? null : questions.view(entry);
   }
 
   /** Adds those that are on their way, and returns the error of the one that has failed longest. */
@@ -106,12 +100,12 @@ public final class EffectViews {
   }
 
   public long awaitingDecisionCount() {
-    return book.parked();
+    return store.queues.parked();
   }
 
   /** The last repair that has changed an effect, or 0. */
   public long repairOf(EffectId id) {
-    List<Entry.Listing> all = book.get(id).listings;
+    List<Entry.Listing> all = store.get(id).listings;
     return all.isEmpty() ? 0 : all.getLast().repair();
   }
 
@@ -121,7 +115,7 @@ public final class EffectViews {
 
   /** The status of an effect whose receiver lacks what repairs have made of it. Otherwise null. */
   public @Nullable Status unmet(EffectId id) {
-    Entry entry = book.find(id);
+    Entry entry = store.find(id);
     if (entry == null || entry.listings.isEmpty()) {
       return null;
     }
@@ -135,14 +129,14 @@ public final class EffectViews {
 
   /** One effect as a repair lists it, or null if that repair has not published it. */
   public @Nullable EffectView find(long repair, EffectId id) {
-    Entry entry = book.find(id);
+    Entry entry = store.find(id);
     Entry.Listing listing = entry == null ? null : entry.listing(repair);
     return entry == null || listing == null ? null : questions.view(entry, listing);
   }
 
   /** What a repair lists beside an effect, such as its compensation that has failed. */
   public List<EffectView> offshootsOf(long repair, EffectId id) {
-    Entry entry = book.find(id);
+    Entry entry = store.find(id);
     return entry == null
         ? List.of()
         : family.offshootsOf(entry).stream()

@@ -104,6 +104,12 @@ final class Entry {
 
   final EffectId id;
 
+  // Each of these is the only writer of its own fields.
+  final Queues.Place place = new Queues.Place();
+  final Words words = new Words();
+  final Transfers transfers = new Transfers();
+  final LossDoubts doubts = new LossDoubts();
+
   /** The key of the action that requested it. */
   String key = "";
 
@@ -136,12 +142,6 @@ final class Entry {
   /** The time of its action, if a repair has found it new and it has yet to leave; or else 0. */
   long newAsOfMicros;
 
-  /** What people are told of how its latest repair's work ended, as of a handover. */
-  String moved = "";
-
-  /** The repair that made its last handover, or 0. */
-  long movedBy;
-
   /** The names of the effects that hold what it has set aside. */
   List<String> spares = List.of();
 
@@ -154,40 +154,6 @@ final class Entry {
   long attemptedClock;
 
   @Nullable Result result;
-
-  /** A question that a person must answer before the next operation. */
-  @Nullable Cause question;
-
-  /** Whether a person has chosen to leave the receiver as it is. A later repair asks again. */
-  boolean left;
-
-  /**
-   * Whether a person has left what is held standing, and has yet to say if the right one follows.
-   */
-  boolean leftOld;
-
-  /** How many times its partition had been resumed when it was last saved. */
-  int resumes;
-
-  /** Unless 0, its next step may have left in a history that was lost from then on. */
-  long unsureSinceMicros;
-
-  /** Null if what it holds is known. */
-  @Nullable Unheard unheard;
-
-  /**
-   * While it was unheard, a repair has turned it from a goal that a lost history may have reached.
-   */
-  boolean hadOtherGoal;
-
-  /** What it holds, or is asked to have sent, has left under a key that is lost. */
-  boolean isKeyGuessed;
-
-  /** What it holds has left in a lost history, where its result may have run. */
-  boolean leftInLoss;
-
-  /** It was stored in a format that did not say whether it is unheard. */
-  boolean predatesUnheard;
 
   /** The repair that has changed or caused the live action which requested it, or 0. */
   long causedBy;
@@ -203,29 +169,6 @@ final class Entry {
 
   /** The corrections of its whole {@link Family}, oldest first, if it is the origin. */
   List<ConfirmedCorrection> told = List.of();
-
-  /** By key, what its whole {@link Family} has handed over, if it is the origin. */
-  Map<String, Move> moves = Map.of();
-
-  /** The {@link ReplacedEffects} that await its word, and those that withheld what it holds. */
-  List<Move> givers = List.of();
-
-  /** Whose word it awaits, if it is one of those. */
-  @Nullable EffectId taker;
-
-  /** What it has handed to that one. Earlier formats lack it. */
-  Run.@Nullable Effect given;
-
-  List<EffectView.Decision> decisions = List.of();
-
-  // Where the book has filed it, so that the book can take it out again.
-  Stage stage = Stage.SETTLED;
-  int lane;
-  long timerMicros;
-  @Nullable String recipient;
-  boolean countsAsUnanswered;
-  boolean countsAsAwaited;
-  long slowFor;
 
   Entry(EffectId id) {
     this.id = id;
@@ -245,6 +188,10 @@ final class Entry {
     holding.held = effect;
     holding.release = release;
     return holding;
+  }
+
+  Stage stage() {
+    return place.stage();
   }
 
   Position position() {
@@ -294,7 +241,7 @@ final class Entry {
   void rekey(String key) {
     inherited = new TreeMap<>(inherited);
     inherited.put(heldOperation, key);
-    isKeyGuessed = false;
+    doubts.knowKey();
   }
 
   /** Whether what it holds was sent for another effect. */
@@ -317,27 +264,13 @@ final class Entry {
 
   /** Whether it carries an operation that may yet turn out to have had its effect. */
   boolean isUnderWay() {
-    return operation != null && (stage == Stage.IN_FLIGHT || operation.mayHaveArrived());
+    return operation != null && (stage() == Stage.IN_FLIGHT || operation.mayHaveArrived());
   }
 
   /** About how much room its payloads take. */
   long chars() {
     long chars = wanted == null ? 0 : wanted.payload().length();
     return chars + (held == null ? 0 : held.payload().length());
-  }
-
-  /** Whether a person's last word on it was to leave its receiver as it is. */
-  boolean isLeftAlone() {
-    return left || leftOld || question == Cause.LEFT_BEFORE;
-  }
-
-  /**
-   * A repair has changed it. Whoever left it may have acted by hand, so no step follows unasked.
-   */
-  void askAgainIfLeft() {
-    question = isLeftAlone() ? Cause.LEFT_BEFORE : question;
-    left = false;
-    leftOld = false;
   }
 
   /**
@@ -352,15 +285,18 @@ final class Entry {
     }
     // What a later repair has handed to an effect without listing it is taken back on its account.
     boolean wasHanded =
-        held != null && !listings.isEmpty() && movedBy > listings.getLast().repair();
+        held != null && !listings.isEmpty() && transfers.repair() > listings.getLast().repair();
     if (!listings.isEmpty() && !wasHanded) {
       return listings.getLast().repair();
     }
-    return movedBy == 0 ? causedBy : movedBy;
+    return transfers.repair() == 0 ? causedBy : transfers.repair();
   }
 
-  boolean isUnsure() {
-    return unsureSinceMicros != 0;
+  /** Nothing is left wrong any more, if it is right. */
+  void takeUpIfRight() {
+    if (isRight()) {
+      words.takeUp();
+    }
   }
 
   boolean isRight() {
@@ -384,7 +320,7 @@ final class Entry {
             && wanted != null
             && held.kind().equals(wanted.kind())
             && held.reference().equals(wanted.reference())
-            && question != Cause.LATE
+            && words.question() != Cause.LATE
         ? wanted
         : null;
   }
@@ -405,14 +341,7 @@ final class Entry {
     heldOperation = number;
     answer = receiversAnswer;
     newAsOfMicros = 0;
-    dropPassingQuestion();
-  }
-
-  /**
-   * What a person has left, or may have settled by hand, outlasts repairs that need nothing sent.
-   */
-  void dropPassingQuestion() {
-    question = question == Cause.LEFT_BEFORE || question == Cause.ASKED_BEFORE ? question : null;
+    words.dropPassingQuestion();
   }
 
   /**
@@ -435,8 +364,7 @@ final class Entry {
                         : one)
             .toList();
     held = now;
-
-    leftOld = false;
+    words.forgetOld();
   }
 
   /** Of two corrections for one repair, the second's failure is the one that can be reported. */
@@ -479,7 +407,7 @@ final class Entry {
     return listingsServed <= index
         && listing.mayBeCompensated()
         && repairs.contains(listing.repair())
-        && movedBy != listing.repair();
+        && transfers.repair() != listing.repair();
   }
 
   static <T> List<T> plus(List<T> list, T item) {

@@ -65,9 +65,7 @@ final class EntryCodec {
   /** It lacks what comes of handovers, and whom an operation serves. */
   private static final int FIRST_FORMAT = 1;
 
-  private static final List<Stage> STAGES = List.of(Stage.values());
   private static final List<Cause> CAUSES = List.of(Cause.values());
-  private static final List<Unheard> UNHEARD = List.of(Unheard.values());
   private static final List<Operation.Step> STEPS = List.of(Operation.Step.values());
   private static final List<Resolution> RESOLUTIONS = List.of(Resolution.values());
   static final List<Status> STATUSES = List.of(Status.values());
@@ -94,22 +92,21 @@ final class EntryCodec {
     }
     out.text(entry.key).optional(entry.linkedTo, Encoder::text).text(entry.answer);
     effect(effect(out, entry.wanted), entry.held).optional(entry.operation, this::write);
-    out.optional(entry.question, Encoder::constant).flag(entry.left);
+    out.optional(entry.words.question(), Encoder::constant).flag(entry.words.isLeft());
     out.number(entry.holder).number(entry.epoch).list(entry.listings, this::write);
     out.list(
-        entry.decisions,
+        entry.words.decisions(),
         (o, decision) ->
             o.constant(decision.resolution())
                 .text(decision.principal())
                 .text(decision.reason())
                 .text(decision.idempotencyKey())
                 .number(decision.atMicros()));
-    out.constant(entry.stage).number(entry.lane).number(entry.timerMicros);
-    out.optional(entry.recipient, Encoder::text);
-    out.flag(entry.countsAsUnanswered).flag(entry.countsAsAwaited);
-    out.map(entry.inherited, Encoder::count, Encoder::text).text(entry.moved);
-    out.count(entry.listingsServed).flag(entry.leftOld);
-    out.number(entry.movedBy).number(entry.slowFor).list(entry.spares, Encoder::text);
+    entry.place.write(out);
+    out.map(entry.inherited, Encoder::count, Encoder::text).text(entry.words.remark());
+    out.count(entry.listingsServed).flag(entry.words.isOldLeft());
+    entry.place.writeSlowness(out.number(entry.transfers.repair()));
+    out.list(entry.spares, Encoder::text);
     out.flag(entry.operation != null && entry.operation.mayResend);
     out.number(entry.newAsOfMicros);
     out.list(
@@ -120,14 +117,14 @@ final class EntryCodec {
     if (entry.operation != null) {
       out.number(entry.operation.keyLifetimeMicros).number(entry.operation.failuresSincePending);
     }
-    out.map(entry.moves, Encoder::text, MOVE.writer());
-    out.count(entry.resumes).number(entry.unsureSinceMicros);
-    out.optional(entry.unheard, Encoder::constant).flag(entry.hadOtherGoal);
-    out.flag(entry.isKeyGuessed).flag(entry.leftInLoss).number(entry.attemptedClock);
-    out.list(entry.givers, MOVE.writer()).optional(entry.taker, ID.writer());
+    out.map(entry.transfers.moves(), Encoder::text, MOVE.writer());
+    entry.doubts.write(out);
+    out.number(entry.attemptedClock);
+    out.list(entry.transfers.givers(), MOVE.writer())
+        .optional(entry.transfers.taker(), ID.writer());
     out.number(entry.causedBy).optional(entry.claim, Permits.Claim.CODEC.writer());
     out.list(entry.plans, Encoder::number);
-    effect(out, entry.taker == null ? null : entry.given);
+    effect(out, entry.transfers.given());
   }
 
   private Entry read(Decoder in) {
@@ -152,33 +149,26 @@ final class EntryCodec {
     entry.wanted = effect(in);
     entry.held = effect(in);
     entry.operation = in.optional(this::operation);
-    entry.question = in.optional(i -> i.constant(CAUSES));
-    entry.left = in.flag();
+    Cause question = in.optional(i -> i.constant(CAUSES));
+    boolean left = in.flag();
     entry.holder = in.number();
     entry.epoch = in.number();
     entry.listings = in.list(i -> listing(i, format));
-    entry.decisions =
+    List<EffectView.Decision> decisions =
         in.list(
             i ->
                 new EffectView.Decision(
                     i.constant(RESOLUTIONS), i.text(), i.text(), i.text(), i.number()));
-    entry.stage = in.constant(STAGES);
-    entry.lane = in.count();
-    entry.timerMicros = in.number();
-    entry.recipient = in.optional(Decoder::text);
-    entry.countsAsUnanswered = in.flag();
-    entry.countsAsAwaited = in.flag();
+    entry.place.read(in);
     if (format > FIRST_FORMAT) {
       entry.inherited = in.map(Decoder::count, Decoder::text);
-      entry.moved = in.text();
+      entry.words.remark(in.text());
       entry.listingsServed = in.count();
     }
+    entry.words.restore(question, left, format > SECOND_FORMAT && in.flag(), decisions);
     if (format > SECOND_FORMAT) {
-
-      entry.leftOld = in.flag();
-
-      entry.movedBy = in.number();
-      entry.slowFor = in.number();
+      entry.transfers.madeIn(in.number());
+      entry.place.readSlowness(in);
       entry.spares = in.list(Decoder::text);
       if (in.flag()) {
         Objects.requireNonNull(entry.operation).mayResend = true;
@@ -201,49 +191,48 @@ final class EntryCodec {
       }
     }
     if (format > FOURTH_FORMAT) {
-      entry.moves = in.map(i -> unmarked(i.text()), MOVE.reader());
-      entry.resumes = in.count();
-      entry.unsureSinceMicros = in.number();
+      in.map(i -> unmarked(i.text()), MOVE.reader()).forEach(entry.transfers::gone);
+      entry.doubts.readResumes(in);
     }
     if (format > SEVENTH_FORMAT) {
-      entry.unheard = in.optional(i -> i.constant(UNHEARD));
-      entry.hadOtherGoal = in.flag();
-      entry.isKeyGuessed = in.flag();
-      entry.leftInLoss = in.flag();
+      entry.doubts.readHolding(in);
       entry.attemptedClock = in.number();
     } else {
       readEarlierDoubts(in, entry, format);
     }
+    EffectId taker = null;
+    Run.Effect given = null;
     if (format > FIFTH_FORMAT) {
-      entry.givers = in.list(MOVE.reader());
-      entry.taker = in.optional(ID.reader());
+      in.list(MOVE.reader()).forEach(entry.transfers::addGiver);
+      taker = in.optional(ID.reader());
     }
     if (format > SIXTH_FORMAT) {
       entry.causedBy = in.number();
       entry.claim = in.optional(Permits.Claim.CODEC.reader());
       entry.plans = in.list(Decoder::number);
-      entry.given = effect(in);
-    } else if (entry.stage != Stage.SETTLED) {
+      given = effect(in);
+    } else if (entry.stage() != Stage.SETTLED) {
       entry.plans = List.of(Outbox.ANY_PLAN);
+    }
+    if (taker != null) {
+      entry.transfers.awaitTaker(taker, given);
     }
     return entry;
   }
 
   private void readEarlierDoubts(Decoder in, Entry entry, int format) {
-    entry.predatesUnheard = true;
-    entry.hadOtherGoal =
+    boolean hadOtherGoal =
         format > FOURTH_FORMAT && !in.list(i -> Optional.ofNullable(effect(i))).isEmpty();
-    if (entry.question == Cause.MAYBE_SENT) {
-      entry.question = null;
-      entry.unheard = Unheard.HANDED_OVER;
-    } else if (entry.hadOtherGoal || entry.isUnsure()) {
-      entry.unheard = Unheard.ANY_KEY;
+    boolean wasAsked = entry.words.question() == Cause.MAYBE_SENT;
+    if (wasAsked) {
+      entry.words.dropQuestion();
     }
     int standing =
         entry.held == null && entry.operation != null
             ? entry.operation.number
             : entry.heldOperation;
-    entry.isKeyGuessed = entry.inherited.getOrDefault(standing, "").startsWith(GUESSED);
+    entry.doubts.restoreEarlier(
+        wasAsked, hadOtherGoal, entry.inherited.getOrDefault(standing, "").startsWith(GUESSED));
     entry.inherited = new TreeMap<>(entry.inherited);
     entry.inherited.replaceAll((_, key) -> unmarked(key));
   }

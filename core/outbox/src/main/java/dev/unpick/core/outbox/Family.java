@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  * An effect and its {@link DerivedEntries}. Once a correction has failed, two of them stand for one
  * message. Its recipient believes one thing, so only one may act at a time.
  */
-record Family(OutboxStore book, Reconciler reconciler) {
+record Family(OutboxStore store, Reconciler reconciler) {
   Entry originOf(Entry entry) {
     Entry parent =
-        entry.linkedTo == null ? null : book.find(new EffectId(entry.id.action(), entry.linkedTo));
+        entry.linkedTo == null ? null : store.find(new EffectId(entry.id.action(), entry.linkedTo));
     return parent == null ? entry : originOf(parent);
   }
 
@@ -29,7 +29,7 @@ record Family(OutboxStore book, Reconciler reconciler) {
     offshoot.key = origin.key;
     offshoot.linkedTo = origin.id.name();
     origin.spares = Entry.plus(origin.spares, offshoot.id.name());
-    book.save(origin);
+    store.save(origin);
   }
 
   /** The first of a family that holds what was sent under a key, and has not finished with it. */
@@ -64,7 +64,7 @@ record Family(OutboxStore book, Reconciler reconciler) {
         .filter(it -> it.key().equals(listing.compensation()))
         .map(ConfirmedCorrection::failed)
         .findAny()
-        .orElseGet(() -> book.find(entry.linkedId(listing.repair())) != null);
+        .orElseGet(() -> store.find(entry.linkedId(listing.repair())) != null);
   }
 
   /**
@@ -77,17 +77,17 @@ record Family(OutboxStore book, Reconciler reconciler) {
   }
 
   private static boolean hasWork(Entry entry) {
-    return entry.stage != Stage.SETTLED || entry.left;
+    return entry.stage() != Stage.SETTLED || entry.words.isLeft();
   }
 
   List<Entry> offshootsOf(Entry origin) {
     var ids = new ArrayList<EffectId>();
-    if (!origin.decisions.isEmpty()) {
+    if (!origin.words.decisions().isEmpty()) {
       origin.listings.forEach(listing -> ids.add(origin.linkedId(listing.repair())));
     }
     origin.spares.forEach(name -> ids.add(new EffectId(origin.id.action(), name)));
     var all = new ArrayList<Entry>();
-    for (Entry offshoot : book.retained(ids)) {
+    for (Entry offshoot : store.retained(ids)) {
       all.add(offshoot);
       all.addAll(offshootsOf(offshoot));
     }
@@ -111,7 +111,7 @@ record Family(OutboxStore book, Reconciler reconciler) {
   /** An origin with work goes before its offshoots, once it has taken over those that it can. */
   private boolean goesBefore(Entry rival, Entry entry) {
     return rival.linkedTo == null
-        ? !rival.left && !rival.isRight()
+        ? !rival.words.isLeft() && !rival.isRight()
         : entry.linkedTo == null && mayHandOver(rival);
   }
 
@@ -121,7 +121,7 @@ record Family(OutboxStore book, Reconciler reconciler) {
   }
 
   boolean mayHandOver(Entry offshoot) {
-    return isIdle(offshoot) && offshoot.question != Cause.MAYBE_FAILED;
+    return isIdle(offshoot) && offshoot.words.question() != Cause.MAYBE_FAILED;
   }
 
   /** Whether it has work, and that can be dropped. */

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Saves an entry with all that follows from its stage: queue, statuses, counts and result. */
 record Filing(
-    OutboxStore book,
+    OutboxStore store,
     Listings listings,
     Results results,
     LeftEffects leftEffects,
@@ -17,15 +17,15 @@ record Filing(
 
   void file(Entry entry, Stage stage, int lane, Entry carrier) {
     Operation operation = carrier.operation;
-    Stage before = entry.stage;
+    Stage before = entry.stage();
     if (!entry.plans.isEmpty() || !entry.listings.isEmpty()) {
-      book.refiled.add(entry.position());
+      store.refiled.add(entry.position());
     }
-    book.file(entry, stage, lane, operation == null ? 0 : operation.dueMicros);
+    store.queues.file(entry, stage, lane, operation == null ? 0 : operation.dueMicros);
     boolean moving = stage != Stage.SETTLED && stage != Stage.PARKED;
     boolean needsCorrection =
         moving && operation == null && !entry.isRight() && reconciler.isCorrected(entry);
-    book.gather(entry, needsCorrection ? entry.addressee() : null);
+    store.queues.gather(entry, needsCorrection ? entry.addressee() : null);
     listings.update(entry);
     reconciler.holds.filed(entry, before);
     leftEffects.tell(entry);
@@ -55,15 +55,15 @@ record Filing(
       awaited = imminent ? !isPutOff : !results.align(entry);
       slow = moving && stage != Stage.WITHHELD && !entry.listings.isEmpty() && mayEndSoon(entry);
     }
-    book.countSlow(entry, slow ? entry.listings.getLast().repair() : 0);
+    store.queues.countSlow(entry, slow ? entry.listings.getLast().repair() : 0);
     boolean posts =
         imminent && (operation != null || !entry.isRight()) && reconciler.isPosting(entry);
-    book.count(entry, unanswered || awaited, awaited || posts);
+    store.queues.count(entry, unanswered || awaited, awaited || posts);
     if (!awaited && !results.keepsAnswer(entry)) {
       entry.answer = "";
     }
     if (stage == Stage.SETTLED) {
-      entry.unsureSinceMicros = 0;
+      entry.doubts.settleStep();
       // A later repair may bring back what has been dropped, before its plans are drafted again.
       entry.plans = entry.held == null && !entry.listings.isEmpty() ? entry.plans : List.of();
     }
@@ -74,10 +74,10 @@ record Filing(
         stage == Stage.SETTLED
             && entry.listings.isEmpty()
             && entry.inherited.isEmpty()
-            && entry.decisions.isEmpty()
-            && entry.unheard != Unheard.ANY_KEY
+            && entry.words.decisions().isEmpty()
+            && entry.doubts.unheard() != Unheard.ANY_KEY
             && !Results.isYetToRun(entry);
-    book.save(entry);
+    store.save(entry);
   }
 
   /** Live work there has an effect only where it has read what a repair has yet to undo. */
@@ -90,8 +90,8 @@ record Filing(
     if (operation == null || operation.failures == 0) {
       return false;
     }
-    return entry.stage == Stage.IN_FLIGHT
-        ? entry.slowFor != 0
+    return entry.stage() == Stage.IN_FLIGHT
+        ? entry.place.isSlow()
         : operation.dueMicros - operation.startedMicros < Settings.RESULT_PATIENCE_MICROS;
   }
 }

@@ -8,7 +8,6 @@ import dev.unpick.model.history.Run;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,27 +19,20 @@ import org.jspecify.annotations.Nullable;
 final class Handovers {
   private final String cluster;
   private final Kinds kinds;
-  private final OutboxStore book;
+  private final OutboxStore store;
   private final Listings listings;
   private final Reconciler reconciler;
   private final DerivedEntries derivedEntries;
   private final Results results;
 
-  Handovers(
-      String cluster,
-      Kinds kinds,
-      OutboxStore book,
-      Listings listings,
-      Reconciler reconciler,
-      DerivedEntries derivedEntries,
-      Results results) {
-    this.derivedEntries = derivedEntries;
-    this.cluster = cluster;
-    this.kinds = kinds;
-    this.book = book;
-    this.listings = listings;
-    this.reconciler = reconciler;
-    this.results = results;
+  Handovers(OutboxParts parts) {
+    derivedEntries = parts.derivedEntries;
+    cluster = parts.cluster;
+    kinds = parts.kinds;
+    store = parts.store;
+    listings = parts.listings;
+    reconciler = parts.reconciler;
+    results = parts.results;
   }
 
   /** Whether an earlier repair's question may be answered by a twin from this round. */
@@ -48,28 +40,32 @@ final class Handovers {
     return round.repair != 0
         && parked.epoch < round.epoch
         && !parked.listings.isEmpty()
-        && parked.question != Cause.FAILED_LATER;
+        && parked.words.question() != Cause.FAILED_LATER;
   }
 
   /** What an entry has and does not want, if anything. */
   Run.@Nullable Effect surplus(Entry entry, Round round, boolean byPayload) {
     // What a person is asked about goes only to a twin that keeps it, not to one that takes it
     // back.
-    boolean isOnlyAsked = entry.question != null && !reconciler.family.isUnderWay(entry);
+    boolean isOnlyAsked = entry.words.question() != null && !reconciler.family.isUnderWay(entry);
     if ((!byPayload && entry.linkedTo != null && isOnlyAsked)
-        || entry.question == Cause.MAYBE_FAILED
+        || entry.words.question() == Cause.MAYBE_FAILED
         || mayHaveGoneOn(entry)
         || reconciler.family.isWithdrawn(entry)
         || reconciler.family.isOneMessage(reconciler.family.originOf(entry), entry)) {
       return null;
     }
     Run.Effect had = had(entry, byPayload);
-    return (entry.left && !byPayload) || fits(had, round.wanted(entry), byPayload) ? null : had;
+    return (entry.words.isLeft() && !byPayload) || fits(had, round.wanted(entry), byPayload)
+        ? null
+        : had;
   }
 
   /** What an entry once wanted, and has only a person's word against sending, if anything. */
   Run.@Nullable Effect word(Entry entry, Round round) {
-    if (entry.held != null || entry.operation != null || entry.question != Cause.LEFT_BEFORE) {
+    if (entry.held != null
+        || entry.operation != null
+        || entry.words.question() != Cause.LEFT_BEFORE) {
       return null;
     }
     Run.Effect left = entry.listings.getLast().subject();
@@ -80,11 +76,12 @@ final class Handovers {
   Run.@Nullable Effect need(Entry entry, Round round, boolean byPayload) {
     Run.Effect wanted = round.wanted(entry);
     boolean takesNoTwin =
-        entry.linkedTo != null && (entry.held != null || entry.question == Cause.TAKEN_BACK_TWICE);
+        entry.linkedTo != null
+            && (entry.held != null || entry.words.question() == Cause.TAKEN_BACK_TWICE);
     // Neither a repair's limit nor its stop would reach an effect that it does not list.
     boolean wouldEscape =
         round.withheld.contains(round.repair) && entry.listing(round.repair) == null;
-    return entry.left
+    return entry.words.isLeft()
             || wouldEscape
             || takesNoTwin
             || mayHaveGoneOn(entry)
@@ -95,7 +92,7 @@ final class Handovers {
 
   /** Whether a lost history may have taken its next steps. A twin would take it at its word. */
   private static boolean mayHaveGoneOn(Entry entry) {
-    return entry.unheard != null;
+    return entry.doubts.isUnheard();
   }
 
   /** What is being taken back can be nobody's twin, but it must go before another is sent. */
@@ -119,14 +116,14 @@ final class Handovers {
 
   /** Whether the outcome of an attempt, or the run of a result, is still to be reported to it. */
   boolean isBusy(EffectId id) {
-    Entry entry = book.findOrDelivered(id);
-    return reconciler.carrierOf(reconciler.family.actorFor(entry)).stage == Stage.IN_FLIGHT
+    Entry entry = store.findOrDelivered(id);
+    return reconciler.carrierOf(reconciler.family.actorFor(entry)).stage() == Stage.IN_FLIGHT
         || (entry.result != null && entry.result.position() == null);
   }
 
   /** Null if there is nothing to give any more. */
   @Nullable Entry give(Match match, Round round, long now) {
-    Entry giver = book.findOrDelivered(match.giver());
+    Entry giver = store.findOrDelivered(match.giver());
     if (!hasToGive(giver, round)) {
       return null;
     }
@@ -134,7 +131,7 @@ final class Handovers {
       reconciler.reconcile(giver, now);
       return null;
     }
-    Entry taker = book.find(match.taker());
+    Entry taker = store.find(match.taker());
     boolean withResult = taker != null && Results.servesBoth(giver, taker);
     List<ConfirmedCorrection> told =
         EarlierCorrections.told(reconciler.family.originOf(giver), reconciler);
@@ -147,26 +144,26 @@ final class Handovers {
         ConfirmedCorrection.about(told, holding.held == null ? "" : reconciler.heldKey(holding));
     noteMove(giver, told, holding, new Entry.Move(match.taker(), round.pass(), round.repair));
     boolean isOnlyAWord = holding.held == null && holding.operation == null;
-    if (isOnlyAWord) {
-      giver.question = giver.wanted == null ? null : giver.question;
+    if (isOnlyAWord && giver.wanted == null) {
+      giver.words.dropQuestion();
     }
-    giver.left &= !giver.isRight();
+    giver.takeUpIfRight();
     if (withResult) {
       holding.result = giver.result;
       giver.result = null;
     }
-    giver.moved =
+    giver.words.remark(
         (isOnlyAWord ? "The word to leave it" : "What was sent")
             + " has passed to "
-            + match.taker();
-    giver.movedBy = round.repair;
+            + match.taker());
+    giver.transfers.madeIn(round.repair);
     // It may yet be handed what it wants in this round, or in a later one that is done already.
     boolean mayTake = giver.listingsFrom(round.repair).stream().anyMatch(it -> it.right() != null);
     if (!round.byPayload && !isOnlyAWord && giver.isRight() && !mayTake) {
-      giver.taker = match.taker();
-      giver.given = Objects.requireNonNullElse(holding.held, holding.subject());
+      giver.transfers.awaitTaker(
+          match.taker(), Objects.requireNonNullElse(holding.held, holding.subject()));
       giver.heldOperation = unconfirmed == null ? giver.heldOperation : unconfirmed.number;
-      addGiver(holding, round, round.repair);
+      holding.transfers.addGiver(new Entry.Move(holding.id, round.pass(), round.repair));
     }
     reconciler.reconcile(giver, now);
     return holding;
@@ -180,11 +177,11 @@ final class Handovers {
   void take(Handover handover, Round round, long now) {
     Entry holding = handover.holding();
     holding.causedBy = round.repair;
-    Entry taker = book.findOrDelivered(handover.taker());
+    Entry taker = store.findOrDelivered(handover.taker());
     if (holding.held == null && holding.operation == null) {
-      if (taker.stage != Stage.SETTLED) {
-        taker.question = Cause.LEFT_BEFORE;
-        taker.movedBy = round.repair;
+      if (taker.stage() != Stage.SETTLED) {
+        taker.words.ask(Cause.LEFT_BEFORE);
+        taker.transfers.madeIn(round.repair);
         reconciler.reconcile(taker, now);
       }
       return;
@@ -192,7 +189,8 @@ final class Handovers {
     holding.inherited.values().forEach(reconciler.recall::forget);
     noteArrival(taker, holding);
     // A person may have settled the taker's question since it was offered.
-    boolean isWanted = need(taker, round, round.byPayload) != null && taker.stage != Stage.SETTLED;
+    boolean isWanted =
+        need(taker, round, round.byPayload) != null && taker.stage() != Stage.SETTLED;
     if (!isWanted || !detach(taker, now)) {
       if (isWanted) {
         reconciler.reconcile(taker, now);
@@ -211,8 +209,8 @@ final class Handovers {
     } else {
       results.disown(holding);
     }
-    taker.moved = "It has taken over what was sent for " + holding.id;
-    taker.movedBy = round.repair;
+    taker.words.remark("It has taken over what was sent for " + holding.id);
+    taker.transfers.madeIn(round.repair);
     reconciler.reconcile(taker, now);
   }
 
@@ -222,33 +220,33 @@ final class Handovers {
    */
   void takeRecalled(HandoverLog.Item item, long now) {
     Entry holding = item.holding();
-    Entry taker = book.findOrDelivered(item.taker());
+    Entry taker = store.findOrDelivered(item.taker());
     String suffix = "#recalled-" + item.move().pass();
-    if (taker.position().clock() < book.expiredBefore()
-        || book.find(offshootId(taker, suffix)) != null
+    if (taker.position().clock() < store.expiredBefore()
+        || store.find(offshootId(taker, suffix)) != null
         || holding.inherited.values().stream().anyMatch(key -> hasHad(taker, key, item.move()))) {
       return;
     }
     noteArrival(taker, holding);
     results.disown(holding);
     Entry holder = taker;
-    if (taker.stage != Stage.SETTLED
+    if (taker.stage() != Stage.SETTLED
         && taker.held == null
         && taker.operation == null
         && fits(holding.subject(), taker.wanted, false)) {
       install(holding, taker);
-      taker.hadOtherGoal = true;
-      taker.moved = "It has taken over what was sent for " + holding.id;
+      taker.doubts.turnedIf(true);
+      taker.words.remark("It has taken over what was sent for " + holding.id);
     } else {
       holder = spare(holding, taker, suffix, item.move().repair());
     }
-    holder.unheard = holder.unheard == Unheard.HANDED_OVER ? holder.unheard : Unheard.ANY_KEY;
+    holder.doubts.mayHaveAnyKey();
     reconciler.reconcile(holder, now);
   }
 
   /** Whether an entry's family has a key, or has passed it on since a move. */
   private boolean hasHad(Entry entry, String key, Entry.Move since) {
-    Entry.Move last = reconciler.family.originOf(entry).moves.get(key);
+    Entry.Move last = reconciler.family.originOf(entry).transfers.moveOf(key);
     return last != null
         ? last.pass() > since.pass()
         : reconciler.family.of(entry).stream()
@@ -263,15 +261,8 @@ final class Handovers {
   private void noteWithheld(Entry entry, Round round) {
     for (Entry.Listing listing : entry.listings) {
       if (listing.isOpen() && reconciler.withheld.contains(listing.repair())) {
-        addGiver(entry, round, listing.repair());
+        entry.transfers.addGiver(new Entry.Move(entry.id, round.pass(), listing.repair()));
       }
-    }
-  }
-
-  private static void addGiver(Entry holding, Round round, long repair) {
-    var giver = new Entry.Move(holding.id, round.pass(), repair);
-    if (!holding.givers.contains(giver)) {
-      holding.givers = Entry.plus(holding.givers, giver);
     }
   }
 
@@ -280,23 +271,21 @@ final class Handovers {
       Entry giver, List<ConfirmedCorrection> told, Entry holding, Entry.Move move) {
     Entry origin = reconciler.family.originOf(giver);
     origin.told = told;
-    origin.moves = new TreeMap<>(origin.moves);
-    holding.inherited.values().forEach(key -> origin.moves.put(key, move));
-    book.save(origin);
+    holding.inherited.values().forEach(key -> origin.transfers.gone(key, move));
+    store.save(origin);
   }
 
   /** A message brings its corrections along. It may have been here before. */
   private void noteArrival(Entry taker, Entry holding) {
     Entry origin = reconciler.family.originOf(taker);
     Collection<String> keys = holding.inherited.values();
-    origin.moves = new TreeMap<>(origin.moves);
-    keys.forEach(origin.moves::remove);
+    keys.forEach(origin.transfers::back);
     origin.told =
         Stream.concat(
                 origin.told.stream().filter(it -> !keys.contains(it.message())),
                 holding.told.stream())
             .toList();
-    book.save(origin);
+    store.save(origin);
   }
 
   /**
@@ -332,13 +321,15 @@ final class Handovers {
   private Entry strip(Entry entry) {
     var holding = new Entry(entry.id);
     holding.answer = results.answer(entry);
-    holding.question = entry.isLeftAlone() ? Cause.LEFT_BEFORE : null;
+    if (entry.words.isLeftAlone()) {
+      holding.words.ask(Cause.LEFT_BEFORE);
+    }
     copy(entry, holding);
     if (entry.held != null || entry.operation != null) {
       holding.release = kinds.releaseOf(entry, entry.subject());
     }
-    entry.leftOld = false;
-    entry.givers = List.of();
+    entry.words.forgetOld();
+    entry.transfers.dropGivers();
     entry.held = null;
     entry.answer = "";
     entry.operation = null;
@@ -348,18 +339,18 @@ final class Handovers {
   private void install(Entry holding, Entry taker) {
     taker.answer = holding.answer;
     taker.release = holding.release;
-    taker.question = holding.question == null ? taker.question : holding.question;
+    taker.words.askAs(holding.words);
     copy(holding, taker);
     reconciler.replacedEffects.takenOver(taker);
   }
 
   /** The keys stay as the receiver knows them, under numbers that the target has not used. */
   private void copy(Entry from, Entry to) {
-    to.givers = from.givers;
+    to.transfers.takeGiversOf(from.transfers);
     if (from.held != null) {
       to.held = to.named(from.held);
       to.heldOperation = to.inherit(from.sendKey(cluster, from.heldOperation));
-      to.isKeyGuessed = from.isKeyGuessed;
+      to.doubts.takeKeyOf(from.doubts);
     }
     Operation open = from.operation;
     if (open != null) {
@@ -385,7 +376,7 @@ final class Handovers {
         .listingsFrom(round.repair)
         .forEach(it -> listings.open(spare, it.repair(), spare.subject()));
     spare.epoch = Math.max(round.epoch, origin.epoch);
-    spare.unheard = origin.unheard;
+    spare.doubts.doubt(origin.doubts.unheard());
     reconciler.reconcile(spare, now);
   }
 
@@ -397,11 +388,10 @@ final class Handovers {
         spare(
             strip(entry),
             entry,
-            "#left-" + entry.decisions.size(),
+            "#left-" + entry.words.decisions().size(),
             entry.listings.getLast().repair());
-    spare.left = true;
-    spare.decisions = entry.decisions;
-    spare.unheard = entry.unheard;
+    spare.words.leaveBy(entry.words);
+    spare.doubts.doubt(entry.doubts.unheard());
     reconciler.reconcile(spare, now);
   }
 

@@ -107,7 +107,7 @@ public final class Holds {
   /** The least epoch whose review would be of use here, or {@link Long#MAX_VALUE}. */
   public long wantsReviewFrom() {
     return Stream.of(Stage.AWAITING_GRANT, Stage.AWAITING_REVIEW, Stage.WAITING, Stage.GATHERING)
-            .anyMatch(stage -> store.first(stage, 0) != null)
+            .anyMatch(stage -> store.queues.first(stage, 0) != null)
         ? 0
         : rounds.firstEpoch();
   }
@@ -119,7 +119,7 @@ public final class Holds {
 
   public boolean isLeft(EffectId step) {
     Entry entry = store.find(step);
-    return entry != null && entry.stage == Stage.SETTLED;
+    return entry != null && entry.stage() == Stage.SETTLED;
   }
 
   /** Under this leader. */
@@ -137,7 +137,7 @@ public final class Holds {
   /** Whether some that wait may be about to be freed. */
   boolean isOutdated(Review.Kind kind) {
     return (hasNews || review(kind).epoch() < rounds.lastDone())
-        && store.first(Stage.WAITING, 0) != null;
+        && store.queues.first(Stage.WAITING, 0) != null;
   }
 
   private Review review(Review.Kind kind) {
@@ -186,7 +186,7 @@ public final class Holds {
   private @Nullable Hold under(Review.Kind kind, Entry entry) {
     Review review = review(kind);
     Lead.Source source = sourceOf(entry, review);
-    boolean waits = entry.stage == Stage.WAITING;
+    boolean waits = entry.stage() == Stage.WAITING;
     Hold hold;
     if (!waits && review.epoch() < entry.epoch) {
       hold = new Hold(Stage.AWAITING_REVIEW, UNREVIEWED);
@@ -245,8 +245,8 @@ public final class Holds {
 
   /** The question about a message that tells of a left step may be yet to come. */
   private boolean awaitsAnswer(Entry message) {
-    return message.stage == Stage.PARKED
-        ? message.question == Cause.TELLS_OF_LEFT
+    return message.stage() == Stage.PARKED
+        ? message.words.question() == Cause.TELLS_OF_LEFT
         : mayWait(message) && !isReleased(message, Review.Kind.STEPS);
   }
 
@@ -277,8 +277,9 @@ public final class Holds {
 
   /** What people are told of an entry that waits here. */
   String reason(Entry entry) {
-    if (entry.taker != null) {
-      return "Waits for the outside effect %s, which replaces it".formatted(entry.taker);
+    if (entry.transfers.taker() != null) {
+      return "Waits for the outside effect %s, which replaces it"
+          .formatted(entry.transfers.taker());
     }
     Hold hold = of(entry);
     return hold == null || hold.stage == Stage.PARKED ? UNREVIEWED : hold.reason;
@@ -289,26 +290,26 @@ public final class Holds {
     if (entry.listings.isEmpty() || isExempt) {
       return;
     }
-    if (before == Stage.WAITING || entry.stage == Stage.WAITING) {
+    if (before == Stage.WAITING || entry.stage() == Stage.WAITING) {
 
       for (Entry.Listing listing : entry.listings) {
         var set = new KindInRepair(listing.repair(), listing.subject().kind());
         waiting.set(
-            set, entry.id, entry.stage == Stage.WAITING && listing.status() == Status.PENDING);
+            set, entry.id, entry.stage() == Stage.WAITING && listing.status() == Status.PENDING);
       }
     }
-    if (!entry.decisions.isEmpty()) {
-      boolean isLeft = entry.stage == Stage.SETTLED && entry.left && !entry.isRight();
+    if (!entry.words.decisions().isEmpty()) {
+      boolean isLeft = entry.stage() == Stage.SETTLED && entry.words.isLeft() && !entry.isRight();
       for (Entry.Listing listing : entry.listings) {
         var set = new KindInRepair(listing.repair(), listing.subject().kind());
         leftWrong.set(set, entry.id, isLeft && listing.equals(entry.listings.getLast()));
       }
     }
     Lead.Source source = review(Review.Kind.STEPS).sources().get(entry.position());
-    hasNews |= entry.stage != before && source != null && source.left();
+    hasNews |= entry.stage() != before && source != null && source.left();
     boolean isStep = (entry.operation != null || !entry.isRight()) && !isMessage(entry);
     boolean wasStep = steps.set(true, entry.id, isStep);
-    stepsEnded += wasStep && (!isStep || entry.stage == Stage.SETTLED) ? 1 : 0;
+    stepsEnded += wasStep && (!isStep || entry.stage() == Stage.SETTLED) ? 1 : 0;
   }
 
   /** How many of a repair's pending effects of a kind wait here. */
@@ -322,6 +323,6 @@ public final class Holds {
 
   /** How many wait here in all, up to a limit. */
   public long count(int limit) {
-    return store.size(Stage.WAITING, 0, limit);
+    return store.queues.size(Stage.WAITING, 0, limit);
   }
 }

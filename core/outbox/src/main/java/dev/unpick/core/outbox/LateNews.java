@@ -7,7 +7,6 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Status;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 
 /**
  * Brings what is heard of an old step to the effect that it concerns now. A sender or a person
@@ -17,7 +16,7 @@ import java.util.TreeMap;
  */
 record LateNews(
     String cluster,
-    OutboxStore book,
+    OutboxStore store,
     Listings listings,
     Mailboxes mailboxes,
     Reconciler reconciler,
@@ -63,9 +62,9 @@ record LateNews(
   void failed(Entry entry, Entry.Listing listing, Cause question, long now) {
     var about = new Entry(entry.id);
     about.listings = List.of(listing);
-    about.question = question;
+    about.words.ask(question);
     String key = reconciler.takenBackKey(entry, listing);
-    Move move = reconciler.family.originOf(entry).moves.get(key);
+    Move move = reconciler.family.originOf(entry).transfers.moveOf(key);
     if (move != null) {
       derivedEntries.passedOn(entry, listing, move.to(), now);
     }
@@ -75,28 +74,28 @@ record LateNews(
   /** Has the givers ask whose takers may have lost what they were handed. */
   void askTakers(long now) {
     for (EffectId id : reconciler.replacedEffects.toAsk(now)) {
-      Entry giver = book.findOrDelivered(id);
-      if (giver.taker == null) {
+      Entry giver = store.findOrDelivered(id);
+      if (giver.transfers.taker() == null) {
         reconciler.replacedEffects.heard(id);
       } else {
         var about = new Entry(id);
-        about.movedBy = giver.movedBy;
-        start(Kind.WHO_HOLDS, reconciler.heldKey(giver), about, giver.movedBy, now);
+        about.transfers.madeIn(giver.transfers.repair());
+        start(Kind.WHO_HOLDS, reconciler.heldKey(giver), about, giver.transfers.repair(), now);
       }
     }
   }
 
   private void answerGiver(News question, Kind answer, EffectId holder) {
     Entry giver = question.about();
-    var move = new Move(giver.id, RETURNED, giver.movedBy);
+    var move = new Move(giver.id, RETURNED, giver.transfers.repair());
     passOn(new News(answer, question.key(), move, new Entry(holder)), move);
   }
 
   private void sayWhoHolds(Entry origin, News question) {
     for (Entry member : reconciler.family.of(origin)) {
-      if (member.givers.stream().anyMatch(it -> it.to().equals(question.about().id))) {
+      if (member.transfers.givers().stream().anyMatch(it -> it.to().equals(question.about().id))) {
         answerGiver(
-            question, member.stage == Stage.PARKED ? Kind.ASKED : Kind.TAKEN_OVER, member.id);
+            question, member.stage() == Stage.PARKED ? Kind.ASKED : Kind.TAKEN_OVER, member.id);
         return;
       }
     }
@@ -121,23 +120,23 @@ record LateNews(
   /** Of those that have handed one key on, only the last takes it back. */
   private boolean isLaterGiver(Entry entry, News question) {
     return !entry.id.equals(question.about().id)
-        && entry.taker != null
+        && entry.transfers.taker() != null
         && reconciler.heldKey(entry).equals(question.key());
   }
 
   private void reclaim(Entry giver, News news, long now) {
-    if (giver.taker == null || giver.movedBy != news.move().repair()) {
+    if (giver.transfers.taker() == null || giver.transfers.repair() != news.move().repair()) {
       return;
     }
-    giver.taker = null;
-    giver.held = Objects.requireNonNullElse(giver.given, giver.listings.getLast().subject());
-    giver.unheard = Unheard.HANDED_OVER;
-    giver.moved = "";
+    giver.held =
+        Objects.requireNonNullElse(giver.transfers.given(), giver.listings.getLast().subject());
+    giver.transfers.endWait();
+    giver.doubts.doubt(Unheard.HANDED_OVER);
+    giver.words.remark("");
     Entry origin = reconciler.family.originOf(giver);
-    origin.moves = new TreeMap<>(origin.moves);
-    origin.moves.remove(news.key());
+    origin.transfers.back(news.key());
     reconciler.recall.forget(news.key());
-    book.save(origin);
+    store.save(origin);
     reconciler.reconcile(giver, now);
   }
 
@@ -147,7 +146,7 @@ record LateNews(
   }
 
   void hear(News news, long now) {
-    Entry entry = book.find(news.move().to());
+    Entry entry = store.find(news.move().to());
     if (entry == null || entry.implied) {
       // It has expired. The effect that heard the news still knows enough to ask a person.
       boolean asks = news.kind() == Kind.NOT_LOST || news.kind() == Kind.FAILED;
@@ -164,7 +163,7 @@ record LateNews(
       answerGiver(news, Kind.STANDS, entry.id);
       return;
     }
-    Move next = origin.moves.get(news.key());
+    Move next = origin.transfers.moveOf(news.key());
     if (next != null && next.pass() > news.move().pass()) {
       passOn(news, next);
       return;
@@ -188,8 +187,8 @@ record LateNews(
   }
 
   private void followTaker(Entry giver, News news, Status status, long now) {
-    if (giver.taker != null && giver.movedBy == news.move().repair()) {
-      giver.taker = news.about().id;
+    if (giver.transfers.taker() != null && giver.transfers.repair() == news.move().repair()) {
+      giver.transfers.awaitTaker(news.about().id, giver.transfers.given());
       listings.replaced(giver, status);
       reconciler.reconcile(giver, now);
       if (news.move().pass() == RETURNED) {

@@ -45,7 +45,7 @@ final class LeftEffects {
 
   /** Call it once an entry has its new stage. */
   void tell(Entry entry) {
-    if (entry.stage != Stage.SETTLED || entry.decisions.isEmpty()) {
+    if (entry.stage() != Stage.SETTLED || entry.words.decisions().isEmpty()) {
       return;
     }
     // What one party has too much is no payment to another, so each is told of by itself.

@@ -115,9 +115,9 @@ final class Listings {
     if (Objects.equals(before, entry.held) && !entry.isUnderWay()) {
       all.set(dropped + 1, raise(all.get(dropped + 1), Status.UNDONE));
       if (dropped + 2 == all.size()) {
-        entry.moved =
+        entry.words.remark(
             "Nothing went out. It only drops what repair %d had not sent"
-                .formatted(change.repair());
+                .formatted(change.repair()));
       }
     }
     entry.listings = List.copyOf(all);
@@ -145,14 +145,14 @@ final class Listings {
   /** Raises an entry's open statuses to what its stage shows. */
   void update(Entry entry) {
     if (!entry.listings.isEmpty()
-        && (entry.stage == Stage.SETTLED || entry.stage == Stage.PARKED)) {
+        && (entry.stage() == Stage.SETTLED || entry.stage() == Stage.PARKED)) {
       entry.listings = entry.listings.stream().map(listing -> raise(entry, listing)).toList();
     }
   }
 
   private Entry.Listing raise(Entry entry, Entry.Listing listing) {
     Status status;
-    if (entry.stage == Stage.PARKED) {
+    if (entry.stage() == Stage.PARKED) {
       status = Status.AWAITING_DECISION;
     } else if (listing.takenBack() != null) {
       status = Status.COMPENSATED;
@@ -161,7 +161,7 @@ final class Listings {
     } else {
       boolean stands =
           entry.held != null || (entry.operation != null && entry.operation.mayHaveArrived());
-      Status standing = entry.left && !entry.isRight() ? Status.KEPT : Status.RE_EXECUTED;
+      Status standing = entry.words.isLeft() && !entry.isRight() ? Status.KEPT : Status.RE_EXECUTED;
       status = stands ? standing : Status.UNDONE;
     }
     return raise(listing, status);
@@ -169,8 +169,10 @@ final class Listings {
 
   /** Raises an entry's status, if it is one of the {@link ReplacedEffects}. */
   void replaced(Entry entry, Status outcome) {
-    if (entry.taker != null) {
-      entry.taker = outcome.rank() > Status.AWAITING_DECISION.rank() ? null : entry.taker;
+    if (entry.transfers.taker() != null) {
+      if (outcome.rank() > Status.AWAITING_DECISION.rank()) {
+        entry.transfers.endWait();
+      }
       entry.listings =
           entry.listings.stream()
               .map(it -> raise(it, it.takenBack() == null ? outcome : Status.COMPENSATED))
@@ -191,7 +193,7 @@ final class Listings {
   /** A later repair changed the effect again, and what this one wanted never reached anybody. */
   private static boolean isOvertaken(Entry entry, Entry.Listing listing) {
     return listing.isOpen()
-        && !entry.left
+        && !entry.words.isLeft()
         && !listing.equals(entry.listings.getLast())
         && !Objects.equals(entry.held, listing.right());
   }

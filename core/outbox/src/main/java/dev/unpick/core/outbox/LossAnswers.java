@@ -8,14 +8,15 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out what people say to the questions of {@link LostHoldings}. */
-record LossAnswers(OutboxStore book, HoldsInput input, Reconciler reconciler, Handovers handovers) {
+record LossAnswers(
+    OutboxStore store, HoldsInput input, Reconciler reconciler, Handovers handovers) {
   /** Takes a statement about a whole kind. The caller has the parked effects look again. */
   void state(OutboxCommand.State order, long wallMicros) {
     Holdings said = HoldsInput.parse(order.holdings());
     var word =
         new Statements.Word(
             EffectView.Decision.of(Resolution.HOLDS, order.author(), wallMicros),
-            Math.max(wallMicros, book.lostTime().rerunThrough()),
+            Math.max(wallMicros, store.lostTime().rerunThrough()),
             said.others());
     reconciler.lostHoldings.statements().add(order.kind(), word, input.ofKind(order.kind(), said));
   }
@@ -40,9 +41,9 @@ record LossAnswers(OutboxStore book, HoldsInput input, Reconciler reconciler, Ha
       entry.rekey(key);
     }
     if (cause == Cause.KEY_UNKNOWN) {
-      entry.isKeyGuessed = false;
+      entry.doubts.knowKey();
     } else {
-      LostHoldings.heard(entry);
+      entry.doubts.heard();
     }
   }
 

@@ -6,7 +6,6 @@ import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * from before a loss until a person has said what its receiver holds, or a {@link Statements
  * statement} shows it. Steps are then planned from that, under keys that no other history has.
  */
-record LostHoldings(OutboxStore book, Kinds kinds, Statements statements, Reconciler reconciler) {
+record LostHoldings(OutboxStore store, Kinds kinds, Statements statements, Reconciler reconciler) {
   /** Whether its next step waits to hear what its receiver holds. */
   static boolean isAsked(Entry entry) {
-    return entry.unheard != null
+    return entry.doubts.isUnheard()
         && entry.operation == null
         && !entry.listings.isEmpty()
-        && (entry.hadOtherGoal || !entry.isRight());
+        && (entry.doubts.hadOtherGoal() || !entry.isRight());
   }
 
   /**
@@ -33,7 +32,7 @@ record LostHoldings(OutboxStore book, Kinds kinds, Statements statements, Reconc
   static boolean supersedesStep(Entry carrier) {
     Operation step = carrier.operation;
     return step != null
-        && carrier.unheard != null
+        && carrier.doubts.isUnheard()
         && !carrier.listings.isEmpty()
         && step.cause == null
         && !step.pending
@@ -43,7 +42,7 @@ record LostHoldings(OutboxStore book, Kinds kinds, Statements statements, Reconc
 
   /** A void or a reversal names the key of what it takes back. */
   boolean lacksKey(Entry entry) {
-    return entry.isKeyGuessed
+    return entry.doubts.isKeyGuessed()
         && entry.held != null
         && (entry.operation != null || !entry.isRight())
         && !reconciler.isPosting(entry)
@@ -67,7 +66,7 @@ record LostHoldings(OutboxStore book, Kinds kinds, Statements statements, Reconc
       Statements.Word word = Objects.requireNonNull(statements.wordOn(entry.subject().kind()));
       learn(entry, stated.isEmpty() ? null : stated.getFirst(), now);
       if (!Objects.equals(before, entry.held)) {
-        entry.decisions = Entry.plus(entry.decisions, word.decision());
+        entry.words.add(word.decision());
       }
     }
   }
@@ -76,23 +75,23 @@ record LostHoldings(OutboxStore book, Kinds kinds, Statements statements, Reconc
   @Nullable List<Holding> stated(Entry entry) {
     List<Run.Effect> forms = formsOf(entry);
     Statements.Found found =
-        entry.unheard == Unheard.HANDED_OVER ? null : statements.find(entry.id, forms);
+        entry.doubts.unheard() == Unheard.HANDED_OVER ? null : statements.find(entry.id, forms);
     if (found == null) {
       return null;
     }
     List<Holding> recorded =
         entry.held == null ? List.of() : List.of(new Holding(entry.held, null, ""));
     if (found.changed().isEmpty()) {
-      return entry.isKeyGuessed && entry.held != null ? null : recorded;
+      return entry.doubts.isKeyGuessed() && entry.held != null ? null : recorded;
     }
     if (forms.stream().anyMatch(it -> isMessage(entry, it))
         || found.standing().stream().anyMatch(it -> it.key() == null)
-        || !entry.moves.isEmpty()
+        || entry.transfers.hasGivenAny()
         || reconciler.family.of(entry).size() > 1) {
       return null;
     }
     List<Holding> standing = found.standing();
-    if (entry.unheard != Unheard.OWN_KEYS || entry.isKeyGuessed) {
+    if (entry.doubts.unheard() != Unheard.OWN_KEYS || entry.doubts.isKeyGuessed()) {
       return standing.size() == 1 && confirms(standing.getFirst(), entry) ? standing : null;
     }
     boolean stays = entry.held != null && !found.changed().contains(Review.addresseeOf(entry.held));
@@ -108,9 +107,9 @@ record LostHoldings(OutboxStore book, Kinds kinds, Statements statements, Reconc
   /** Only an action that ran again after the loss can have taken over another's key unseen. */
   private boolean confirms(Holding found, Entry entry) {
     String key = Objects.requireNonNull(found.key());
-    boolean ranAgain = entry.position().clock() > book.lostTime().through();
+    boolean ranAgain = entry.position().clock() > store.lostTime().through();
     return found.is(entry.held)
-        && (entry.isKeyGuessed
+        && (entry.doubts.isKeyGuessed()
             ? ranAgain || isOwn(entry, key)
             : reconciler.family.holds(entry, key));
   }
@@ -118,7 +117,7 @@ record LostHoldings(OutboxStore book, Kinds kinds, Statements statements, Reconc
   private static List<Run.Effect> formsOf(Entry entry) {
     Stream<Run.Effect> earlier =
         entry.listings.stream()
-            .filter(_ -> entry.hadOtherGoal)
+            .filter(_ -> entry.doubts.hadOtherGoal())
             .flatMap(it -> Stream.concat(Stream.of(it.subject()), Stream.ofNullable(it.right())));
     return Stream.of(Stream.ofNullable(entry.held), Stream.ofNullable(entry.wanted), earlier)
         .flatMap(each -> each)
@@ -137,7 +136,7 @@ record LostHoldings(OutboxStore book, Kinds kinds, Statements statements, Reconc
 
   /** An entry's receiver holds this of it, or nothing. The caller reconciles the entry. */
   void learn(Entry entry, @Nullable Holding found, long now) {
-    heard(entry);
+    entry.doubts.heard();
     if (found != null && found.is(entry.held)) {
       confirm(entry, found);
       return;
@@ -164,7 +163,7 @@ record LostHoldings(OutboxStore book, Kinds kinds, Statements statements, Reconc
     if (entry.held == null
         || entry.operation != null
         || entry.listings.isEmpty()
-        || entry.unheard != null
+        || entry.doubts.isUnheard()
         || entry.isOfFailure()
         || reconciler.recall.through() == 0) {
       return;
@@ -174,19 +173,12 @@ record LostHoldings(OutboxStore book, Kinds kinds, Statements statements, Reconc
     if (move != null) {
       entry.held = null;
       entry.answer = "";
-      entry.isKeyGuessed = false;
-      entry.moved = "What was sent has passed to " + move.to();
+      entry.doubts.knowKey();
+      entry.words.remark("What was sent has passed to " + move.to());
       Entry origin = reconciler.family.originOf(entry);
-      origin.moves = new TreeMap<>(origin.moves);
-      origin.moves.put(key, move);
-      book.save(origin);
+      origin.transfers.gone(key, move);
+      store.save(origin);
     }
-  }
-
-  static void heard(Entry entry) {
-    entry.unheard = null;
-    entry.hadOtherGoal = false;
-    entry.unsureSinceMicros = 0;
   }
 
   /** Lost repairs may have taken it back, and sent the same again. Its result then changes. */
@@ -209,7 +201,6 @@ record LostHoldings(OutboxStore book, Kinds kinds, Statements statements, Reconc
     }
     int number = found.key() == null ? entry.operations++ : entry.inherit(found.key());
     entry.received(sent, number, found.answer());
-    entry.isKeyGuessed = found.key() == null;
-    entry.leftInLoss = true;
+    entry.doubts.sentInLoss(found.key() == null);
   }
 }

@@ -15,14 +15,9 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
       "Its action may have run before, in what a resume or a restore has lost. It would have left"
           + " under another key. If that one has been taken back, or is to be, send this one";
 
-  /** Too long ago for any receiver to remember a key. */
-  static final long ANY_TIME = 1;
-
   /** Asks whether an earlier run of a new effect's action has sent it. */
   void askIfSentBefore(Entry entry, long now) {
-    entry.unsureSinceMicros = ANY_TIME;
-    entry.unheard = Unheard.ANY_KEY;
-    entry.isKeyGuessed = true;
+    entry.doubts.mayHaveRunBefore();
     ask(entry, RAN_BEFORE, now);
     reconciler.reconcile(entry, now);
   }
@@ -43,12 +38,12 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
 
   /** A repair is about to change an effect, and must not drop its steps as never taken. */
   void beforeChange(Entry entry, long now) {
-    if (entry.unheard == null || entry.isRight()) {
+    if (entry.doubts.unheard() == null || entry.isRight()) {
       return;
     }
-    if (!entry.listings.isEmpty() || entry.stage == Stage.IN_FLIGHT || kinds.of(entry) == null) {
-      entry.hadOtherGoal = true;
-    } else if (entry.isUnsure()) {
+    if (!entry.listings.isEmpty() || entry.stage() == Stage.IN_FLIGHT || kinds.of(entry) == null) {
+      entry.doubts.turnedIf(true);
+    } else if (entry.doubts.isUnsure()) {
       ask(entry, UNSURE, now);
     }
   }
@@ -60,8 +55,7 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
   void recall(Entry entry, long now) {
     if (entry.held == null || operations.adjusts(entry)) {
       open(entry, now);
-      entry.isKeyGuessed = true;
-      entry.leftInLoss = true;
+      entry.doubts.sentInLoss(true);
     }
   }
 
@@ -70,7 +64,7 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
    * this cluster may have lost a posting that it ran, and what that run sent outside stands.
    */
   boolean staysInDoubt(Entry carrier) {
-    return carrier.isUnsure()
+    return carrier.doubts.isUnsure()
         && reconciler.isPosting(carrier)
         && !carrier.hasOutgrown(Objects.requireNonNull(carrier.operation));
   }

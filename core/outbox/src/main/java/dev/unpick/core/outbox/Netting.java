@@ -35,7 +35,7 @@ final class Netting {
 
   private final Deployment service;
   private final Kinds kinds;
-  private final OutboxStore book;
+  private final OutboxStore store;
   private final Listings listings;
   private final Rounds rounds;
   private final Mailboxes mailboxes;
@@ -48,29 +48,18 @@ final class Netting {
   private int budget;
   private boolean hasAbandoned;
 
-  Netting(
-      Deployment service,
-      Kinds kinds,
-      OutboxStore book,
-      Listings listings,
-      Rounds rounds,
-      Mailboxes mailboxes,
-      Matcher matcher,
-      Handovers handovers,
-      LateNews lateNews,
-      HandoverLog log,
-      HandoverRecall recall) {
-    this.log = log;
-    this.recall = recall;
-    this.lateNews = lateNews;
-    this.service = service;
-    this.kinds = kinds;
-    this.book = book;
-    this.listings = listings;
-    this.rounds = rounds;
-    this.mailboxes = mailboxes;
-    this.matcher = matcher;
-    this.handovers = handovers;
+  Netting(OutboxParts parts) {
+    log = new HandoverLog(parts.staging, parts.partition);
+    recall = parts.recall;
+    lateNews = parts.lateNews;
+    service = parts.service;
+    kinds = parts.kinds;
+    store = parts.store;
+    listings = parts.listings;
+    rounds = parts.rounds;
+    mailboxes = parts.mailboxes;
+    matcher = new Matcher(parts.staging);
+    handovers = parts.handovers;
   }
 
   /** A partition of the service may have lost its part of the rounds up to an epoch. */
@@ -94,7 +83,7 @@ final class Netting {
     mailboxes.collect();
     budget = MAX_PER_PUMP;
     growth.drained();
-    log.expire(book.expiredBefore());
+    log.expire(store.expiredBefore());
     boolean ended = recall(now);
     for (Round round;
         !recall.isOpen() && (round = rounds.due()) != null && mayGoOn() && advance(round, now); ) {
@@ -114,7 +103,8 @@ final class Netting {
   boolean isRecalling() {
     return recall.isOpen()
         && (rounds.isEmpty()
-            ? rounds.lastDone() > recall.through() || book.first(Stage.AWAITING_TWINS, 0) != null
+            ? rounds.lastDone() > recall.through()
+                || store.queues.first(Stage.AWAITING_TWINS, 0) != null
             : rounds.due() != null);
   }
 
@@ -144,7 +134,7 @@ final class Netting {
   private boolean hear(NettingMessage message, long now) {
     budget--;
     if (message instanceof News news) {
-      growth.add(news.about().answer.length() + book.findOrDelivered(news.move().to()).chars());
+      growth.add(news.about().answer.length() + store.findOrDelivered(news.move().to()).chars());
       lateNews.hear(news, now);
     }
     return true;
@@ -176,16 +166,16 @@ final class Netting {
     }
     List<EffectId> page =
         parked
-            ? book.withPeople(round.cursor, PAGE)
+            ? store.withPeople(round.cursor, PAGE)
             : listings.page(round.repair, round.cursor, PAGE);
     for (EffectId id : page) {
-      Entry entry = book.findOrDelivered(id);
+      Entry entry = store.findOrDelivered(id);
       if (!parked && round.byPayload && listings.dropIfChangedBack(entry, round)) {
-        book.save(entry);
+        store.save(entry);
       }
-      if (!parked && abandoned && entry.stage != Stage.SETTLED) {
-        entry.unheard = Unheard.HANDED_OVER;
-        book.save(entry);
+      if (!parked && abandoned && entry.stage() != Stage.SETTLED) {
+        entry.doubts.doubt(Unheard.HANDED_OVER);
+        store.save(entry);
       }
       if (!abandoned && (!parked || Handovers.isLeftOver(entry, round))) {
         offer(round, entry, false);
@@ -294,7 +284,7 @@ final class Netting {
         if (holding != null) {
           growth.add(holding.chars() + holding.answer.length());
           // One that awaits its taker's word asks for that itself.
-          if (book.findOrDelivered(match.giver()).taker == null) {
+          if (store.findOrDelivered(match.giver()).transfers.taker() == null) {
             log.add(round, match.taker(), holding);
           }
           send(round, match.taker().action().partition(), new Handover(match.taker(), holding));
@@ -304,7 +294,7 @@ final class Netting {
         if (handovers.isBusy(handover.taker())) {
           return false;
         }
-        growth.add(handover.holding().chars() + book.findOrDelivered(handover.taker()).chars());
+        growth.add(handover.holding().chars() + store.findOrDelivered(handover.taker()).chars());
         log.add(round, handover.taker(), handover.holding());
         handovers.take(handover, round, now);
       }

@@ -33,7 +33,7 @@ final class Operations {
   private static final int MAX_NOTE_CHARS = 300;
 
   private final Settings settings;
-  private final OutboxStore book;
+  private final OutboxStore store;
   private final Kinds kinds;
   private final Reconciler reconciler;
   private final Outbox.Host host;
@@ -41,13 +41,12 @@ final class Operations {
   /** A number that no other leader has, in any history. */
   long tenure;
 
-  Operations(
-      Settings settings, OutboxStore book, Kinds kinds, Reconciler reconciler, Outbox.Host host) {
-    this.kinds = kinds;
-    this.settings = settings;
-    this.book = book;
-    this.reconciler = reconciler;
-    this.host = host;
+  Operations(OutboxParts parts) {
+    kinds = parts.kinds;
+    settings = parts.settings;
+    store = parts.store;
+    reconciler = parts.reconciler;
+    host = parts.host;
   }
 
   Operation open(Kinds.Declared declared, Entry entry, long now) {
@@ -95,7 +94,7 @@ final class Operations {
         digest = Hashes.of(digest, key);
       }
       // A lost history may have made the same request. Only an unheard effect is to repeat that.
-      boolean isNew = book.losses() > 0 && entry.unheard == null;
+      boolean isNew = store.losses() > 0 && entry.doubts.unheard() == null;
       entry.bind(settings.cluster(), number, isNew ? Hashes.of(digest, tenure) : digest);
     }
     return operation;
@@ -153,8 +152,8 @@ final class Operations {
 
   /** Asks for the permits of all that may share an entry's correction. */
   void claimWith(Entry carrier) {
-    for (EffectId id : book.gathered(carrier.addressee(), MAX_MERGED)) {
-      var _ = reconciler.mayBeCorrected(book.get(id));
+    for (EffectId id : store.queues.gathered(carrier.addressee(), MAX_MERGED)) {
+      var _ = reconciler.mayBeCorrected(store.get(id));
     }
   }
 
@@ -177,8 +176,8 @@ final class Operations {
     var group = new ArrayList<>(List.of(carrier));
     var messages = new HashSet<>(List.of(reconciler.heldKey(carrier)));
     long chars = 0;
-    for (EffectId id : book.gathered(carrier.addressee(), MAX_MERGED)) {
-      Entry member = book.get(id);
+    for (EffectId id : store.queues.gathered(carrier.addressee(), MAX_MERGED)) {
+      Entry member = store.get(id);
       chars += member.chars();
       if (chars > MAX_MERGED_CHARS) {
         break;

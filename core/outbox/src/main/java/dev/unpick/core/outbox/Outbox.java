@@ -4,11 +4,9 @@ import dev.unpick.core.Settings;
 import dev.unpick.core.link.Links;
 import dev.unpick.core.link.Outputs;
 import dev.unpick.core.review.Review;
-import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Deployment;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Amount;
 import dev.unpick.model.api.Attempt;
@@ -18,8 +16,6 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
-import dev.unpick.model.attach.Attached;
-import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
@@ -105,130 +101,41 @@ public final class Outbox {
     void requestVerdict(Ruling.Verdict verdict);
   }
 
-  private final Deployment service;
-  private final int partition;
-  private final Kinds kinds;
-  private final OutboxStore book;
-  private final String cluster;
-  private final Operations operations;
-  private final Statements statements;
-  private final LossAnswers lossAnswers;
-  private final Lanes lanes;
-  private final UnsureEffects unsure;
-  private final Register<Long> releasedEpoch;
-  private final Register<List<Long>> awaitingResults;
-  private final Results results;
-  private final Reconciler reconciler;
-  private final Dispatcher dispatcher;
-  private final LostSteps lostSteps;
-  private final EffectViews views;
-  private final Resolver resolver;
-  private final Changes changes;
-  private final EarlierCorrections earlierCorrections;
+  private final OutboxParts parts;
+  private final OutboxStore store;
   private final SteadyClock clock;
-  private final Rounds rounds;
-  private final Mailboxes mailboxes;
+  private final Reconciler reconciler;
+  private final Changes changes;
+  private final Dispatcher dispatcher;
+  private final Resolver resolver;
   private final Netting netting;
+  private final EffectViews views;
 
   public Outbox(
-      Staging staging, Outputs post, Catalog catalog, int partition, Settings settings, Host host) {
-    this.service = catalog.ofPartition(partition);
-    this.partition = partition;
-    cluster = settings.cluster();
-    book = new OutboxStore(staging, partition, host::lostTime);
-    statements = new Statements(staging, book);
-    var listings = new Listings(staging, partition);
-    int unrecorded = Math.toIntExact(unrecordedReleases(staging).get());
-    kinds = new Kinds(catalog, partition, settings, host::releases, unrecorded);
-    lanes = new Lanes(staging, catalog, service, kinds);
-    unsure = new UnsureEffects(settings.cluster(), book, lanes, kinds);
-    releasedEpoch =
-        staging.register(OutboxStore.QUEUES, Tables.OutboxQueues.RELEASED_EPOCH, Codec.NUMBER, 0L);
-    awaitingResults =
-        staging.register(
-            OutboxStore.QUEUES, Tables.OutboxQueues.AWAITING_RESULTS, Codec.NUMBERS, List.of());
-
-    rounds = new Rounds(staging, partition);
-    results = new Results(kinds, host);
-    mailboxes = new Mailboxes(staging, post, partition);
-    var recall = new HandoverRecall(staging, service, partition, mailboxes);
-    var writeOffs = new WriteOffs(settings.cluster(), book, listings);
-    var caused = new CausedEffects(staging, partition);
-    reconciler =
-        new Reconciler(
-            settings.cluster(),
-            kinds,
-            book,
-            listings,
-            lanes,
-            results,
-            writeOffs,
-            new Holds(staging, partition, book, kinds, rounds, Attached.is(service.service())),
-            new Permits(staging, kinds, book, Attached.is(service.service())),
-            new LeftEffects(staging, kinds, results),
-            caused,
-            new ReplacedEffects(rounds, mailboxes),
-            statements,
-            rounds,
-            recall,
-            releasedEpoch,
-            awaitingResults);
-    var derivedEntries = new DerivedEntries(book, listings, reconciler);
-    var news =
-        new LateNews(
-            settings.cluster(), book, listings, mailboxes, reconciler, derivedEntries, writeOffs);
-    var handovers =
-        new Handovers(
-            settings.cluster(), kinds, book, listings, reconciler, derivedEntries, results);
-    netting =
-        new Netting(
-            service,
-            kinds,
-            book,
-            listings,
-            rounds,
-            mailboxes,
-            new Matcher(staging),
-            handovers,
-            news,
-            new HandoverLog(staging, partition),
-            recall);
-    clock = new SteadyClock(staging);
-    operations = new Operations(settings, book, kinds, reconciler, host);
-    lostSteps = new LostSteps(kinds, reconciler, operations);
+      Staging staging,
+      Outputs outputs,
+      Catalog catalog,
+      int partition,
+      Settings settings,
+      Host host) {
+    parts = new OutboxParts(staging, outputs, catalog, partition, settings, host);
+    store = parts.store;
+    clock = parts.clock;
+    reconciler = parts.reconciler;
     changes =
-        new Changes(partition, book, listings, kinds, reconciler, derivedEntries, lostSteps, clock);
-    dispatcher =
-        new Dispatcher(
-            settings,
-            book,
-            lanes,
-            kinds,
+        new Changes(
+            partition,
+            store,
+            parts.listings,
+            parts.kinds,
             reconciler,
-            news,
-            derivedEntries,
-            operations,
-            clock,
-            host);
-    var questions = new Questions(reconciler, kinds, operations);
-    views =
-        new EffectViews(
-            book, listings, caused, questions, new Sampler(book, lanes, clock), reconciler.family);
-    earlierCorrections = new EarlierCorrections(staging, book, kinds);
-    lossAnswers = new LossAnswers(book, new HoldsInput(kinds), reconciler, handovers);
-    resolver =
-        new Resolver(
-            staging,
-            book,
-            news,
-            reconciler,
-            questions,
-            handovers,
-            lostSteps,
-            lossAnswers,
-            operations,
-            kinds,
-            earlierCorrections);
+            parts.derivedEntries,
+            parts.lostSteps,
+            clock);
+    dispatcher = new Dispatcher(parts);
+    resolver = new Resolver(parts);
+    netting = new Netting(parts);
+    views = new EffectViews(parts);
   }
 
   /**
@@ -236,13 +143,8 @@ public final class Outbox {
    * shared a correction.
    */
   public static void upgraded(Staging staging) {
-    unrecordedReleases(staging).set((long) releasesIn(staging).activations().size());
+    OutboxParts.unrecordedReleases(staging).set((long) releasesIn(staging).activations().size());
     EarlierCorrections.begin(staging);
-  }
-
-  private static Register<Long> unrecordedReleases(Staging staging) {
-    return staging.register(
-        OutboxStore.QUEUES, Tables.OutboxQueues.UNRECORDED_RELEASES, Codec.NUMBER, 0L);
   }
 
   private static Releases releasesIn(Staging staging) {
@@ -271,9 +173,9 @@ public final class Outbox {
       entry.wanted = effect;
       entry.causedBy = payer;
       entry.holder = isLate ? UNHEARD : 0;
-      if (book.losses() > 0) {
+      if (store.losses() > 0) {
         // A lost action may have had this position, and a receiver its key.
-        entry.bind(cluster, 0, operations.tenure);
+        entry.bind(parts.cluster, 0, parts.operations.tenure);
       }
       reconciler.reconcile(entry, clock.read(now));
     }
@@ -283,21 +185,21 @@ public final class Outbox {
    * The partition may have lost what it did from some time on, so its open effects may have left.
    */
   public void resumed(long lostSinceMicros) {
-    book.resumed(Math.max(1, Math.min(lostSinceMicros, clock.last())));
+    store.resumed(Math.max(1, Math.min(lostSinceMicros, clock.last())));
   }
 
   /** Takes a number that no other leader has, in any history. */
   public void leadAs(long tenure) {
-    operations.tenure = tenure;
+    parts.operations.tenure = tenure;
   }
 
   /** Tell each new leader before it pumps. */
   public void guardWith(Gate gate) {
-    lanes.gate = gate;
+    parts.lanes.gate = gate;
   }
 
   public Gate gate() {
-    return lanes.gate;
+    return parts.lanes.gate;
   }
 
   /** Any time may have passed since the last batch, so no earlier key is known to be alive. */
@@ -307,13 +209,14 @@ public final class Outbox {
 
   /** The outside effects that may have left in a history that is lost. */
   public Page<RestoreStatus.OpenEffect> unsure(@Nullable EffectId after, int limit) {
-    return unsure.page(after, limit);
+    return new UnsureEffects(parts.cluster, store, parts.lanes, parts.kinds).page(after, limit);
   }
 
   /** The action that has just requested its effects may have run before, under other keys. */
   public void mayHaveLeft(Action action, long now) {
     for (Run.Effect effect : action.run().effects()) {
-      lostSteps.askIfSentBefore(book.get(id(action.position(), effect.name())), clock.read(now));
+      parts.lostSteps.askIfSentBefore(
+          store.get(id(action.position(), effect.name())), clock.read(now));
     }
   }
 
@@ -328,7 +231,7 @@ public final class Outbox {
       long repair,
       long epoch,
       long now) {
-    rounds.changed(epoch, repair);
+    parts.rounds.changed(epoch, repair);
     var fresh = LinkedHashMap.<String, Run.Effect>newLinkedHashMap(after.size());
     after.forEach(effect -> fresh.put(effect.name(), effect));
     for (Run.Effect old : before) {
@@ -353,14 +256,14 @@ public final class Outbox {
 
   /** The actions whose forecasts may have changed since this was last asked. Ask in each batch. */
   public List<Position> takeRefiled() {
-    List<Position> actions = List.copyOf(book.refiled);
-    book.refiled.clear();
+    List<Position> actions = List.copyOf(store.refiled);
+    store.refiled.clear();
     return actions;
   }
 
   /** It rises with each statement about a whole kind, which may change any forecast. */
   public long statementsMade() {
-    return statements.made();
+    return parts.statements.made();
   }
 
   /** Where a change to an effect would start from. Changes nothing. */
@@ -374,16 +277,16 @@ public final class Outbox {
    * since takes it. Null if its answer is no longer the effect's.
    */
   public @Nullable String resultInput(Origin.Result origin) {
-    Entry entry = book.find(id(origin.action(), origin.effect()));
-    return entry == null ? null : results.inputNow(entry);
+    Entry entry = store.find(id(origin.action(), origin.effect()));
+    return entry == null ? null : parts.results.inputNow(entry);
   }
 
   /** The handler that {@link Host#runResult} asked for has run, with whatever outcome. */
   public void resultRan(Origin.Result origin, Position position, long now) {
-    Entry entry = book.find(id(origin.action(), origin.effect()));
+    Entry entry = store.find(id(origin.action(), origin.effect()));
     if (entry != null && entry.result != null) {
       entry.result = new Entry.Result(position, entry.result.handler(), entry.result.operation());
-      book.save(entry);
+      store.save(entry);
       if (!entry.implied) {
         reconciler.reconcile(entry, clock.read(now));
       }
@@ -391,7 +294,7 @@ public final class Outbox {
   }
 
   public Reply submit(OutboxCommand command, long now) {
-    if (!kinds.areKnown()) {
+    if (!parts.kinds.areKnown()) {
       return Reply.refuse(Problem.UNAVAILABLE, "This node lacks the code that is active here");
     }
     return switch (command) {
@@ -409,7 +312,7 @@ public final class Outbox {
 
   private Reply state(OutboxCommand.State statement, long now) {
     try {
-      lossAnswers.state(statement, now);
+      parts.lossAnswers.state(statement, now);
     } catch (Refusal e) {
       return e.refusal();
     }
@@ -425,16 +328,16 @@ public final class Outbox {
   public void done(long epoch, Map<Long, List<Integer>> changed) {
     changed.forEach(
         (each, partitions) -> {
-          int first = service.firstPartition();
+          int first = parts.service.firstPartition();
           List<Integer> peers =
               partitions.stream()
-                  .filter(peer -> peer >= first && peer < first + service.partitions())
+                  .filter(peer -> peer >= first && peer < first + parts.service.partitions())
                   .toList();
-          if (peers.size() > 1 && peers.contains(partition)) {
-            rounds.shared(each, peers);
+          if (peers.size() > 1 && peers.contains(parts.partition)) {
+            parts.rounds.shared(each, peers);
           }
         });
-    rounds.done(epoch);
+    parts.rounds.done(epoch);
   }
 
   /** A partition of the service may have lost its part of the netting of the epochs up to one. */
@@ -444,11 +347,11 @@ public final class Outbox {
 
   /** The money that an action's effect moves, if its kind declares any. */
   public @Nullable Amount amountOf(Position action, Run.@Nullable Effect effect) {
-    return effect == null ? null : kinds.amountOf(action, effect);
+    return effect == null ? null : parts.kinds.amountOf(action, effect);
   }
 
   public Balances balances() {
-    return new Balances(book, kinds, reconciler.family);
+    return new Balances(store, parts.kinds, reconciler.family);
   }
 
   public EffectViews views() {
@@ -465,13 +368,13 @@ public final class Outbox {
 
   /** Where the action is that took an effect's answer, if there is one. */
   public @Nullable Position resultOf(EffectId id) {
-    Entry entry = book.find(id);
+    Entry entry = store.find(id);
     return entry == null || entry.result == null ? null : entry.result.position();
   }
 
   /** For the frames whose epoch is {@link #LINK}. */
   public Links<?> links() {
-    return mailboxes.links();
+    return parts.mailboxes.links();
   }
 
   /**
@@ -484,33 +387,33 @@ public final class Outbox {
     }
     dispatcher.wake(Stage.AWAITING_GRANT);
     reconciler.withheld = List.copyOf(repairs);
-    rounds.withhold(reconciler.withheld);
+    parts.rounds.withhold(reconciler.withheld);
   }
 
   /** Every follow-up to the repairs up to this epoch is done, so their corrections may leave. */
   public void releaseCorrections(long epoch) {
-    if (epoch > releasedEpoch.get()) {
-      releasedEpoch.set(epoch);
+    if (epoch > parts.releasedEpoch.get()) {
+      parts.releasedEpoch.set(epoch);
       dispatcher.wake(Stage.GATHERING);
     }
   }
 
   /** Whatever epoch is released, these repairs' corrections wait for results that are to come. */
   public void holdCorrections(List<Long> repairs) {
-    if (!repairs.equals(awaitingResults.get())) {
-      awaitingResults.set(List.copyOf(repairs));
+    if (!repairs.equals(parts.awaitingResults.get())) {
+      parts.awaitingResults.set(List.copyOf(repairs));
       dispatcher.wake(Stage.GATHERING);
     }
   }
 
   /** The repairs with a compensation that will change a result, and that may yet be done soon. */
   public List<Long> repairsAwaitingResults() {
-    return book.slowRepairs();
+    return store.queues.slowRepairs();
   }
 
   /** Starts a bounded number of the attempts that are due. Called before each drain. */
   public void pump(long now) {
-    if (kinds.areKnown()) {
+    if (parts.kinds.areKnown()) {
       if (netting.pump(clock.read(now))) {
         dispatcher.wake(Stage.AWAITING_TWINS);
       }
@@ -518,14 +421,14 @@ public final class Outbox {
         dispatcher.wake(Stage.WAITING);
       }
       dispatcher.pump(clock.read(now));
-      earlierCorrections.advance();
+      parts.earlierCorrections.advance();
     }
-    mailboxes.links().flush(now);
+    parts.mailboxes.links().flush(now);
   }
 
   /** A repair's postings, and its steps that will change a result, that have yet to be answered. */
   public long awaitedResults() {
-    return book.awaited() + (mayFreeSome() ? 1 : 0);
+    return store.queues.awaited() + (mayFreeSome() ? 1 : 0);
   }
 
   private boolean mayFreeSome() {
@@ -537,44 +440,47 @@ public final class Outbox {
   /** Effects of repairs that are neither settled, nor pending at a receiver, nor with a person. */
   public long unanswered() {
     boolean mayRise =
-        rounds.due() != null
+        parts.rounds.due() != null
             || netting.isRecalling()
-            || mailboxes.hasUndelivered()
+            || parts.mailboxes.hasUndelivered()
             || mayFreeSome()
             || holds().isOutdated(Review.Kind.STEPS);
-    return book.unanswered() + (mayRise ? 1 : 0);
+    return store.queues.unanswered() + (mayRise ? 1 : 0);
   }
 
   /** How often an effect has been put to a person. */
   public long everParked() {
-    return book.everParked();
+    return store.queues.everParked();
   }
 
   /** The first effect of each queue that needs no person. With none, nothing more will be sent. */
   public List<EffectId> onTheirWay() {
-    return book.heads(lanes.count(), stage -> stage != Stage.PARKED && stage != Stage.WAITING);
+    return store.queues.heads(
+        parts.lanes.count(), stage -> stage != Stage.PARKED && stage != Stage.WAITING);
   }
 
   /** The oldest action whose history an open effect still needs, or {@link Position#END}. */
   public Position pin() {
-    if (!rounds.isEmpty() || mailboxes.hasUndelivered() || !earlierCorrections.isDone()) {
+    if (!parts.rounds.isEmpty()
+        || parts.mailboxes.hasUndelivered()
+        || !parts.earlierCorrections.isDone()) {
       return Position.START;
     }
-    return book.heads(lanes.count(), _ -> true).stream()
+    return store.queues.heads(parts.lanes.count(), _ -> true).stream()
         .map(id -> id.action().position())
         .reduce(Position.END, Position::min);
   }
 
   /** No repair will touch actions before this clock value again. */
   public void expire(long clock) {
-    long before = book.expiredBefore();
-    book.expire(Math.min(clock, pin().clock()));
-    if (book.expiredBefore() > before) {
-      statements.expire();
+    long before = store.expiredBefore();
+    store.expire(Math.min(clock, pin().clock()));
+    if (store.expiredBefore() > before) {
+      parts.statements.expire();
     }
   }
 
   private EffectId id(Position action, String name) {
-    return new EffectId(new ActionId(partition, action), name);
+    return new EffectId(new ActionId(parts.partition, action), name);
   }
 }

@@ -49,7 +49,7 @@ public final class Permits {
   private record Account(long granted, Claimed claimed) {}
 
   private final Kinds kinds;
-  private final OutboxStore book;
+  private final OutboxStore store;
   private final StateTable<Long, Account> accounts;
   private final Register<List<Long>> asking;
   private final MoveNotes moves;
@@ -59,9 +59,9 @@ public final class Permits {
 
   private boolean hasNews;
 
-  Permits(Staging staging, Kinds kinds, OutboxStore book, boolean isExempt) {
+  Permits(Staging staging, Kinds kinds, OutboxStore store, boolean isExempt) {
     this.kinds = kinds;
-    this.book = book;
+    this.store = store;
     this.isExempt = isExempt;
     moves = new MoveNotes(staging, kinds);
     accounts =
@@ -92,7 +92,7 @@ public final class Permits {
               kinds.worthOf(entry.position(), entry.held, entry.wanted));
       charge(entry.payer(), worth);
       claim = note(entry, worth);
-      book.save(entry);
+      store.save(entry);
     }
     long number = claim.worth.number();
     return number == 0 ? moves.areCopied() : number <= account(claim.repair).granted;

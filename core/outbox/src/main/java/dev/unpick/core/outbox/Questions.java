@@ -23,10 +23,10 @@ final class Questions {
   private final Kinds kinds;
   private final Operations operations;
 
-  Questions(Reconciler reconciler, Kinds kinds, Operations operations) {
-    this.operations = operations;
-    this.kinds = kinds;
-    this.reconciler = reconciler;
+  Questions(OutboxParts parts) {
+    operations = parts.operations;
+    kinds = parts.kinds;
+    reconciler = parts.reconciler;
   }
 
   /**
@@ -49,14 +49,14 @@ final class Questions {
     Run.Effect sent = listing == null ? null : takenBack(listing);
     if (sent != null
         && open
-        && (entry.question == Cause.LATE
+        && (entry.words.question() == Cause.LATE
             || !Review.addresseeOf(sent).equals(Review.addresseeOf(subject)))) {
       sent = null; // The question is about a new message, not the one that was taken back.
     }
     if (open && isAboutAWrongOne(entry)) {
       sent = null; // After a loss, that need not be the first that this repair has taken back.
     }
-    if (sent == null && (open || entry.left)) {
+    if (sent == null && (open || entry.words.isLeft())) {
       sent =
           carrier.operation != null
                   && carrier.operation.mayHaveArrived()
@@ -65,7 +65,7 @@ final class Questions {
               : entry.held;
     }
     Run.Effect right = listing == null || listing.isOpen() ? entry.wanted : listing.right();
-    Cause cause = open && entry.stage == Stage.PARKED ? asked(carrier) : null;
+    Cause cause = open && entry.stage() == Stage.PARKED ? asked(carrier) : null;
     return new EffectView(
         entry.id,
         listing == null ? 0 : listing.repair(),
@@ -78,7 +78,7 @@ final class Questions {
         cause == null || cause == Cause.HOLDING_UNKNOWN ? "" : steps(entry),
         cause,
         open || entry.listings.getLast().equals(listing) ? resolutions(entry) : List.of(),
-        entry.decisions,
+        entry.words.decisions(),
         entry.linkedTo == null ? null : new EffectId(entry.id.action(), entry.linkedTo),
         cause != null && doubtsCorrection(entry)
             ? payloadOf(Objects.requireNonNull(entry.operation).target)
@@ -88,7 +88,7 @@ final class Questions {
   private static boolean isAboutAWrongOne(Entry entry) {
     Operation step = entry.operation;
     return step == null
-        ? entry.held != null && (!entry.isRight() || entry.hadOtherGoal)
+        ? entry.held != null && (!entry.isRight() || entry.doubts.hadOtherGoal())
         : entry.held != null || !Objects.equals(step.target, entry.wanted);
   }
 
@@ -96,7 +96,7 @@ final class Questions {
    * Whether the step in question is about a wrong effect, and the right one is to be sent after it.
    */
   boolean holdsUpAnother(Entry entry) {
-    if (entry.leftOld || entry.wanted == null || entry.isRight()) {
+    if (entry.words.isOldLeft() || entry.wanted == null || entry.isRight()) {
       return false;
     }
     Operation open = entry.operation;
@@ -118,7 +118,7 @@ final class Questions {
       return "";
     }
     Run.Effect right = entry.wanted;
-    if (entry.leftOld && right != null) {
+    if (entry.words.isOldLeft() && right != null) {
       return "This is about sending " + name(right);
     }
     Operation open = entry.operation;
@@ -183,11 +183,11 @@ final class Questions {
   }
 
   private static String closingNote(Entry entry, Entry.@Nullable Listing listing) {
-    if (entry.left) {
+    if (entry.words.isLeft()) {
       return "A person left it as it is";
     }
     if (entry.listings.getLast().equals(listing)) {
-      return entry.moved;
+      return entry.words.remark();
     }
     return listing != null && listing.status() == Status.UNDONE
         ? "Nothing went out for this repair, and a later one has changed the effect again"
@@ -195,7 +195,7 @@ final class Questions {
   }
 
   private String note(Entry entry, Entry carrier, @Nullable Cause cause) {
-    Operation operation = carrier.leftOld ? null : carrier.operation;
+    Operation operation = carrier.words.isOldLeft() ? null : carrier.operation;
     String said = operation == null ? "" : operation.note;
     String step =
         switch (operation == null ? Operation.Step.SEND : operation.step) {
@@ -240,11 +240,12 @@ final class Questions {
           case TAKEN_BACK_TWICE ->
               "An earlier release reversed this posting in full, and also let a person undo or"
                   + " amend it. send posts it once more, which makes up for an undo";
-          case TELLS_OF_LEFT -> "It may tell of a step that was never made. " + carrier.moved;
+          case TELLS_OF_LEFT ->
+              "It may tell of a step that was never made. " + carrier.words.remark();
           case REPLACES_LEFT ->
               "The right one has not been sent, and the wrong one was left standing";
           case null ->
-              switch (carrier.stage) {
+              switch (carrier.stage()) {
                 case HELD ->
                     carrier.holder >= Outbox.UNHEARD
                         ? "Held until it is known that no plan changes its action"
@@ -256,7 +257,7 @@ final class Questions {
                 case AWAITING_REVIEW, WAITING -> reconciler.holds.reason(carrier);
                 case IN_FLIGHT -> "On its way";
                 case DELAYED -> "To be tried again";
-                default -> entry.left ? "A person left it as it is" : "Queued";
+                default -> entry.words.isLeft() ? "A person left it as it is" : "Queued";
               };
         };
     return said.isEmpty() ? state : state + ": " + said;
@@ -270,7 +271,7 @@ final class Questions {
 
   List<Resolution> resolutions(Entry entry) {
     Entry carrier = reconciler.carrierOf(entry);
-    if (entry.stage == Stage.PARKED) {
+    if (entry.stage() == Stage.PARKED) {
       Cause cause = asked(carrier);
       if (cause == Cause.OUTCOME_UNKNOWN) {
         return Objects.requireNonNull(carrier.operation).isRepeatable()
@@ -286,7 +287,7 @@ final class Questions {
           ? List.of(HAPPENED, LEAVE)
           : List.of(HAPPENED, SEND, LEAVE);
     }
-    if (carrier.operation != null && carrier.operation.pending && !entry.left) {
+    if (carrier.operation != null && carrier.operation.pending && !entry.words.isLeft()) {
       return List.of(HAPPENED);
     }
     return mayHaveFailed(entry).isEmpty() ? List.of() : List.of(FAILED);
@@ -308,7 +309,7 @@ final class Questions {
 
   /** Whether a parked entry has only ever asked what it asks now. */
   static boolean isFirst(Entry entry) {
-    return entry.decisions.isEmpty()
+    return entry.words.decisions().isEmpty()
         && entry.listings.size() <= 1
         && (entry.operation == null || !entry.hasOutgrown(entry.operation));
   }

@@ -3,6 +3,7 @@ package dev.unpick.core.outbox;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
@@ -23,7 +24,7 @@ final class Reconciler {
 
   private final String cluster;
   private final Kinds kinds;
-  private final OutboxStore book;
+  private final OutboxStore store;
   private final Listings listings;
   private final Lanes lanes;
   private final Results results;
@@ -44,42 +45,29 @@ final class Reconciler {
   /** The repairs whose effects start nothing new. */
   List<Long> withheld = List.of();
 
-  Reconciler(
-      String cluster,
-      Kinds kinds,
-      OutboxStore book,
-      Listings listings,
-      Lanes lanes,
-      Results results,
-      WriteOffs writeOffs,
-      Holds holds,
-      Permits permits,
-      LeftEffects leftEffects,
-      CausedEffects causedEffects,
-      ReplacedEffects replacedEffects,
-      Statements statements,
-      Rounds rounds,
-      HandoverRecall recall,
-      Register<Long> releasedEpoch,
-      Register<List<Long>> awaitingResults) {
-    this.awaitingResults = awaitingResults;
-    this.rounds = rounds;
-    this.recall = recall;
-    this.holds = holds;
-    this.permits = permits;
-    this.replacedEffects = replacedEffects;
-    this.cluster = cluster;
-    this.kinds = kinds;
-    this.book = book;
-    this.listings = listings;
-    this.lanes = lanes;
-    this.results = results;
-    this.writeOffs = writeOffs;
-    this.releasedEpoch = releasedEpoch;
-    filing = new Filing(book, listings, results, leftEffects, causedEffects, this);
-    family = new Family(book, this);
-    corrections = new Corrections(book, this, family);
-    lostHoldings = new LostHoldings(book, kinds, statements, this);
+  Reconciler(OutboxParts parts) {
+    boolean isAttached = Attached.is(parts.service.service());
+    awaitingResults = parts.awaitingResults;
+    rounds = parts.rounds;
+    recall = parts.recall;
+    holds =
+        new Holds(
+            parts.staging, parts.partition, parts.store, parts.kinds, parts.rounds, isAttached);
+    permits = new Permits(parts.staging, parts.kinds, parts.store, isAttached);
+    replacedEffects = new ReplacedEffects(parts.rounds, parts.mailboxes);
+    cluster = parts.cluster;
+    kinds = parts.kinds;
+    store = parts.store;
+    listings = parts.listings;
+    lanes = parts.lanes;
+    results = parts.results;
+    writeOffs = parts.writeOffs;
+    releasedEpoch = parts.releasedEpoch;
+    var leftEffects = new LeftEffects(parts.staging, kinds, results);
+    filing = new Filing(store, listings, results, leftEffects, parts.causedEffects, this);
+    family = new Family(store, this);
+    corrections = new Corrections(store, this, family);
+    lostHoldings = new LostHoldings(store, kinds, parts.statements, this);
   }
 
   /** The entry whose operation acts for this one: itself, unless it shares a correction. */
@@ -89,7 +77,7 @@ final class Reconciler {
       return entry;
     }
     // A correction that a person has left holds no history, so its older effects expire first.
-    Entry carrier = book.find(operation.carrier);
+    Entry carrier = store.find(operation.carrier);
     if (carrier == null) {
       operation.orphan(entry.id);
     }
@@ -100,7 +88,7 @@ final class Reconciler {
   List<Entry> groupOf(Entry carrier) {
     return carrier.operation == null || carrier.operation.members.size() < 2
         ? List.of(carrier)
-        : book.retained(carrier.operation.members);
+        : store.retained(carrier.operation.members);
   }
 
   /** The key under which what an entry holds was sent. */
@@ -122,7 +110,7 @@ final class Reconciler {
 
   /** The same, by a step that is not on record: a person's own, or a lost history's. */
   void compensatedUnseen(Entry entry, Run.@Nullable Effect after, long now) {
-    String key = entry.id.name() + " by hand " + entry.decisions.size();
+    String key = entry.id.name() + " by hand " + entry.words.decisions().size();
     ConfirmedCorrection told = isCorrected(entry) ? corrections.note(entry, key, after) : null;
     compensated(entry, told == null ? null : after, key, _ -> true);
     if (told != null) {
@@ -132,19 +120,19 @@ final class Reconciler {
 
   /** Whether a person has said that a carrier's operation is not to be tried again. */
   boolean isLeft(Entry carrier) {
-    return groupOf(carrier).stream().anyMatch(Entry::isLeftAlone);
+    return groupOf(carrier).stream().anyMatch(it -> it.words.isLeftAlone());
   }
 
   /** The entry must have been saved before, if it is part of a group. */
   void reconcile(Entry entry, long now) {
     Entry carrier = carrierOf(entry);
-    if (carrier.stage == Stage.IN_FLIGHT) {
-      filing.file(entry, entry.stage, entry.lane, carrier);
+    if (carrier.stage() == Stage.IN_FLIGHT) {
+      filing.file(entry, entry.stage(), entry.place.lane(), carrier);
       return;
     }
     List<Entry> group = groupOf(carrier);
     if (LostHoldings.supersedesStep(carrier)) {
-      group.forEach(it -> it.hadOtherGoal |= it.hasOutgrown(Objects.requireNonNull(it.operation)));
+      group.forEach(it -> it.doubts.turnedIf(it.hasOutgrown(Objects.requireNonNull(it.operation))));
       abandon(carrier, now);
     } else if (carrier.operation != null
         && !carrier.operation.mayHaveArrived()
@@ -166,9 +154,9 @@ final class Reconciler {
 
   /** Takes an attempt out of flight. The caller then reconciles its entry. */
   void land(Entry carrier) {
-    if (carrier.stage == Stage.IN_FLIGHT) {
-      lanes.get(carrier.lane).landed(carrier.id);
-      book.file(carrier, Stage.SETTLED, 0, 0);
+    if (carrier.stage() == Stage.IN_FLIGHT) {
+      lanes.get(carrier.place.lane()).landed(carrier.id);
+      store.queues.file(carrier, Stage.SETTLED, 0, 0);
     }
   }
 
@@ -186,7 +174,7 @@ final class Reconciler {
       }
       place(member, List.of(member), now);
     }
-    book.retained(moot).stream()
+    store.retained(moot).stream()
         .filter(rival -> rival.linkedTo != null && family.isIdle(rival))
         .forEach(rival -> giveUp(rival, "The message has been withdrawn", now));
   }
@@ -198,7 +186,7 @@ final class Reconciler {
     int number = Objects.requireNonNull(carrier.operation).number;
     String key = carrier.key(cluster, number);
     if (group.size() > 1) {
-      book.corrected(group, key);
+      store.corrected(group, key);
     }
     var told = new HashMap<EffectId, ConfirmedCorrection>();
     for (Entry member : group) {
@@ -220,8 +208,8 @@ final class Reconciler {
             }
           });
       member.operation = null;
-      member.unheard = member.unheard == Unheard.OWN_KEYS ? Unheard.ANY_KEY : member.unheard;
-      book.save(member);
+      member.doubts.stepTaken();
+      store.save(member);
     }
     // Only now, since what follows for one member's family may reach another member.
     for (Entry member : group) {
@@ -230,7 +218,7 @@ final class Reconciler {
         corrections.makeUp(member, correction, now);
       }
       // Whoever left it may have made up for it by hand, so no further step follows unasked.
-      member.left &= !member.isRight();
+      member.takeUpIfRight();
       place(member, List.of(member), now);
     }
   }
@@ -242,8 +230,8 @@ final class Reconciler {
     }
     offshoot.held = null;
     offshoot.wanted = null;
-    offshoot.left = false;
-    offshoot.moved = note;
+    offshoot.words.takeUp();
+    offshoot.words.remark(note);
     reconcile(offshoot, now);
   }
 
@@ -273,7 +261,7 @@ final class Reconciler {
       member.attemptedClock = member.listings.isEmpty() ? 0 : clock;
       Permits.begin(member);
       boolean carries = member.id.equals(carrier.id);
-      filing.file(member, carries ? Stage.IN_FLIGHT : Stage.MERGED, carrier.lane, carrier);
+      filing.file(member, carries ? Stage.IN_FLIGHT : Stage.MERGED, carrier.place.lane(), carrier);
     }
   }
 
@@ -289,7 +277,7 @@ final class Reconciler {
     }
     for (Entry member : group) {
       if (stage == Stage.PARKED) {
-        filing.file(member, member.left ? Stage.SETTLED : Stage.PARKED, 0, carrier);
+        filing.file(member, member.words.isLeft() ? Stage.SETTLED : Stage.PARKED, 0, carrier);
       } else {
         filing.file(member, member.id.equals(carrier.id) ? stage : Stage.MERGED, lane, carrier);
       }
@@ -312,16 +300,16 @@ final class Reconciler {
       return Stage.WITHHELD;
     }
     if (operation == null
-        && !entry.left
+        && !entry.words.isLeft()
         && entry.isRight()
         && (results.awaitsCode(entry) || LostHoldings.isAsked(entry))) {
       return Stage.PARKED;
     }
     if (operation == null && entry.isRight()) {
-      entry.dropPassingQuestion();
+      entry.words.dropPassingQuestion();
       return replacedEffects.awaitsTaker(entry) ? Stage.WAITING : Stage.SETTLED;
     }
-    if (operation == null && entry.left) {
+    if (operation == null && entry.words.isLeft()) {
       return Stage.SETTLED;
     }
     if (awaitsOtherPostings(entry)) {
@@ -352,8 +340,8 @@ final class Reconciler {
     }
     if (hold != null) {
       if (hold.stage() == Stage.PARKED) {
-        entry.question = Cause.TELLS_OF_LEFT;
-        entry.moved = hold.reason();
+        entry.words.ask(Cause.TELLS_OF_LEFT);
+        entry.words.remark(hold.reason());
       }
       return hold.stage();
     }
@@ -366,7 +354,10 @@ final class Reconciler {
   /** One that a person is asked about stays with them. Their word is what waits. */
   private boolean awaitsTwins(Entry entry) {
     return rounds.isOpen(entry.epoch)
-        || (recall.isOpen() && !entry.listings.isEmpty() && !entry.left && causeOf(entry) == null);
+        || (recall.isOpen()
+            && !entry.listings.isEmpty()
+            && !entry.words.isLeft()
+            && causeOf(entry) == null);
   }
 
   /**
@@ -380,8 +371,8 @@ final class Reconciler {
   private boolean awaitsOtherPostings(Entry entry) {
     return isRefusedPosting(entry)
         && entry.epoch > releasedEpoch.get()
-        && entry.stage != Stage.PARKED
-        && !entry.isLeftAlone();
+        && entry.stage() != Stage.PARKED
+        && !entry.words.isLeftAlone();
   }
 
   private boolean isRefusedPosting(Entry entry) {
@@ -395,7 +386,7 @@ final class Reconciler {
 
   /** A move sends nothing, but its result's handler may, and no limit would count that. */
   boolean holdsItsResult(Entry entry) {
-    return withheld.contains(entry.movedBy) && results.isOutOfStep(entry);
+    return withheld.contains(entry.transfers.repair()) && results.isOutOfStep(entry);
   }
 
   /** Its last repair may yet be stopped, and no status that had closed could open again. */
@@ -407,7 +398,8 @@ final class Reconciler {
   boolean isWithheld(Entry entry) {
     return !withheld.isEmpty()
         && (entry.listings.stream().anyMatch(one -> one.isOpen() && withheld.contains(one.repair()))
-            || entry.givers.stream().anyMatch(giver -> withheld.contains(giver.repair()))
+            || entry.transfers.givers().stream()
+                .anyMatch(giver -> withheld.contains(giver.repair()))
             || withheld.contains(entry.payer()));
   }
 
@@ -437,7 +429,7 @@ final class Reconciler {
 
   /** Why a carrier with work to do cannot go on without a person, if it cannot. */
   @Nullable Cause causeOf(Entry carrier) {
-    if (carrier.leftOld) {
+    if (carrier.words.isOldLeft()) {
       return Cause.REPLACES_LEFT;
     }
     if (carrier.operation != null && carrier.operation.cause != null) {
@@ -451,11 +443,13 @@ final class Reconciler {
     if (!isFinal && !kinds.receiversInDoubt(carrier).isEmpty()) {
       return Cause.RECEIVER_UNKNOWN;
     }
-    if (LostHoldings.isAsked(carrier) && (carrier.hadOtherGoal || !isFinal)) {
-      return carrier.hadOtherGoal ? Cause.HOLDING_UNKNOWN : Cause.MAYBE_SENT;
+    if (LostHoldings.isAsked(carrier) && (carrier.doubts.hadOtherGoal() || !isFinal)) {
+      return carrier.doubts.hadOtherGoal() ? Cause.HOLDING_UNKNOWN : Cause.MAYBE_SENT;
     }
     boolean asksOtherwise =
-        carrier.operation == null && carrier.question != null && carrier.question != Cause.LATE;
+        carrier.operation == null
+            && carrier.words.question() != null
+            && carrier.words.question() != Cause.LATE;
     if (!isFinal && !asksOtherwise && lostHoldings.lacksKey(carrier)) {
       return Cause.KEY_UNKNOWN;
     }
@@ -467,7 +461,9 @@ final class Reconciler {
     if (isFinal) {
       return Cause.NO_COMPENSATION;
     }
-    return carrier.held != null && carrier.question == Cause.LATE ? null : carrier.question;
+    return carrier.held != null && carrier.words.question() == Cause.LATE
+        ? null
+        : carrier.words.question();
   }
 
   /** Whether what an entry holds is taken back by a correction. */

@@ -29,10 +29,11 @@ final class ReplacedEffects {
   }
 
   boolean awaitsTaker(Entry giver) {
-    if (giver.taker != null && (giver.isUnsure() || rounds.isAbandoned(giver.epoch))) {
+    if (giver.transfers.taker() != null
+        && (giver.doubts.isUnsure() || rounds.isAbandoned(giver.epoch))) {
       inDoubt.add(giver.id);
     }
-    return giver.taker != null;
+    return giver.transfers.taker() != null;
   }
 
   /** Some of the givers that should now ask who holds what they sent. */
@@ -60,20 +61,20 @@ final class ReplacedEffects {
   void filed(Entry taker) {
     if (taker.operation == null && taker.held == null) {
       end(taker, LateNews.Kind.NEVER_ARRIVED);
-    } else if (taker.stage == Stage.SETTLED) {
+    } else if (taker.stage() == Stage.SETTLED) {
       end(taker, LateNews.Kind.STANDS);
-    } else if (taker.stage == Stage.PARKED) {
+    } else if (taker.stage() == Stage.PARKED) {
       tell(taker, LateNews.Kind.ASKED);
     }
   }
 
   private void end(Entry taker, LateNews.Kind outcome) {
     tell(taker, outcome);
-    taker.givers = List.of();
+    taker.transfers.dropGivers();
   }
 
   private void tell(Entry taker, LateNews.Kind kind) {
-    for (Entry.Move giver : taker.givers) {
+    for (Entry.Move giver : taker.transfers.givers()) {
       mailboxes.send(
           giver.to().action().partition(), new News(kind, "", giver, new Entry(taker.id)));
       mailboxes.seal();

@@ -7,7 +7,6 @@ import static dev.unpick.model.api.OutboxCommand.Resolution.LEAVE;
 import static dev.unpick.model.api.OutboxCommand.Resolution.LOST;
 import static dev.unpick.model.api.OutboxCommand.Resolution.SEND;
 
-import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Hashes;
@@ -37,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class Resolver {
   private static final long BYTES_PER_ORDER = 8 << 20;
 
-  private final OutboxStore book;
+  private final OutboxStore store;
   private final LateNews lateNews;
   private final Reconciler reconciler;
   private final Questions questions;
@@ -55,40 +54,29 @@ final class Resolver {
   /** Why others were refused. A copy of one may still wait in a paused node. */
   private final StateTable<String, String> refusals;
 
-  Resolver(
-      Staging staging,
-      OutboxStore book,
-      LateNews lateNews,
-      Reconciler reconciler,
-      Questions questions,
-      Handovers handovers,
-      LostSteps lostSteps,
-      LossAnswers lossAnswers,
-      Operations operations,
-      Kinds kinds,
-      EarlierCorrections earlierCorrections) {
-    this.earlierCorrections = earlierCorrections;
-    this.handovers = handovers;
-    this.lostSteps = lostSteps;
-    this.lossAnswers = lossAnswers;
-    this.kinds = kinds;
-    this.operations = operations;
+  Resolver(OutboxParts parts) {
+    earlierCorrections = parts.earlierCorrections;
+    handovers = parts.handovers;
+    lostSteps = parts.lostSteps;
+    lossAnswers = parts.lossAnswers;
+    kinds = parts.kinds;
+    operations = parts.operations;
     orders =
-        staging.table(
+        parts.staging.table(
             OutboxStore.QUEUES,
             Tables.OutboxQueues.ORDER_KEYS,
             key -> new Encoder().text(key).toBytes(),
             Timelines.NO_VALUE);
     refusals =
-        staging.table(
+        parts.staging.table(
             OutboxStore.QUEUES,
             Tables.OutboxQueues.REFUSED_ORDERS,
             key -> new Encoder().text(key).toBytes(),
             Codec.json(String.class));
-    this.book = book;
-    this.lateNews = lateNews;
-    this.reconciler = reconciler;
-    this.questions = questions;
+    store = parts.store;
+    lateNews = parts.lateNews;
+    reconciler = parts.reconciler;
+    questions = parts.questions;
   }
 
   /** What an order would settle. */
@@ -144,9 +132,9 @@ final class Resolver {
     plan.carriers.values().forEach(carrier -> settle(carrier, decision, command.answer(), now));
     plan.failures.forEach(
         (id, failure) -> {
-          Entry failed = book.get(id);
-          failed.decisions = Entry.plus(failed.decisions, decision);
-          book.save(failed);
+          Entry failed = store.get(id);
+          failed.words.add(decision);
+          store.save(failed);
           lateNews.failed(failed, failure.listing, failure.question, now);
         });
     if (!author.idempotencyKey().isEmpty()) {
@@ -164,7 +152,7 @@ final class Resolver {
       return new Reply.Accepted();
     }
     for (EffectId id : command.effects()) {
-      Entry entry = book.find(id);
+      Entry entry = store.find(id);
       if (entry == null || entry.listing(command.repair()) == null) {
         return Reply.refuse(
             Problem.NOT_FOUND, "Repair " + command.repair() + " lists no effect " + id);
@@ -173,7 +161,7 @@ final class Resolver {
     if (command.effects().isEmpty()) {
       reconciler.holds.release(command.repair(), command.evenMessages());
     }
-    book.retained(command.effects()).forEach(reconciler.holds::release);
+    store.retained(command.effects()).forEach(reconciler.holds::release);
     if (!command.author().idempotencyKey().isEmpty()) {
       orders.put(key, true);
     }
@@ -200,7 +188,7 @@ final class Resolver {
         break;
       }
       plan.taken.add(id);
-      Entry entry = book.find(id);
+      Entry entry = store.find(id);
       if (entry == null || entry.implied) {
         throw new Refusal(Problem.NOT_FOUND, "No effect " + id + " awaits a decision");
       }
@@ -231,7 +219,7 @@ final class Resolver {
   }
 
   private @Nullable Cause askedOfLoss(Entry carrier) {
-    Cause cause = carrier.stage == Stage.PARKED ? reconciler.causeOf(carrier) : null;
+    Cause cause = carrier.stage() == Stage.PARKED ? reconciler.causeOf(carrier) : null;
     return cause != null && cause.isOfLoss() ? cause : null;
   }
 
@@ -269,7 +257,7 @@ final class Resolver {
     if (seen != null && seen != questions.view(entry).seen()) {
       throw conflict(entry, "has changed since it was shown. List the decisions again");
     }
-    if (seen == null && entry.stage == Stage.PARKED && !Questions.isFirst(entry)) {
+    if (seen == null && entry.stage() == Stage.PARKED && !Questions.isFirst(entry)) {
       throw conflict(
           entry, "is not at its first question. List the decisions, and pass back its seen");
     }
@@ -318,7 +306,7 @@ final class Resolver {
       }
       return;
     }
-    for (Entry member : shared.isEmpty() ? List.<Entry>of() : book.correctedBy(shared)) {
+    for (Entry member : shared.isEmpty() ? List.<Entry>of() : store.correctedBy(shared)) {
       // Its listing may still be open, for the step that follows this correction.
       member.listings.stream()
           .filter(
@@ -332,7 +320,7 @@ final class Resolver {
   }
 
   private static @Nullable Resolution earlierWord(Entry entry, Control.Author author) {
-    for (EffectView.Decision decision : entry.decisions) {
+    for (EffectView.Decision decision : entry.words.decisions()) {
       if (!author.idempotencyKey().isEmpty()
           && decision.idempotencyKey().equals(author.idempotencyKey())
           && decision.principal().equals(author.principal())) {
@@ -347,7 +335,7 @@ final class Resolver {
     Resolution word = decision.resolution();
     List<Entry> group = reconciler.groupOf(carrier);
     List<Entry> askedNext =
-        word == LEAVE && !carrier.leftOld
+        word == LEAVE && !carrier.words.isOldLeft()
             ? group.stream().filter(questions::holdsUpAnother).toList()
             : List.of();
     Kinds.Declared receiver = chosenReceiver(carrier, word, answer);
@@ -361,27 +349,23 @@ final class Resolver {
       if (receiver != null) {
         kinds.stamp(member, receiver);
       }
-      member.decisions = Entry.plus(member.decisions, decision);
-      member.unsureSinceMicros = word == LOST ? 0 : member.unsureSinceMicros;
-      member.left = word == LEAVE && !askedNext.contains(member);
-      member.question = member.question == Cause.ASKED_BEFORE ? null : member.question;
-
-      member.question =
-          word != LEAVE && member.question == Cause.LEFT_BEFORE ? null : member.question;
-      book.save(member);
+      member.words.answer(decision, askedNext.contains(member));
+      if (word == LOST) {
+        member.doubts.settleStep();
+      }
+      store.save(member);
     }
     if (receiver != null) {
       reconciler.reconcile(carrier, now);
       return;
     }
-    if (carrier.leftOld && word != LEAVE) {
+    if (carrier.words.isOldLeft() && word != LEAVE) {
       handovers.leaveAside(carrier, now);
     }
-    carrier.leftOld = false;
-    askedNext.forEach(member -> member.leftOld = true);
+
     if (word == SEND) {
       group.forEach(reconciler.permits::byWord);
-      group.forEach(book::save);
+      group.forEach(store::save);
     }
     switch (word) {
       case HAPPENED -> happened(carrier, ofLoss == Cause.MAYBE_SENT, answer, now);
@@ -395,13 +379,13 @@ final class Resolver {
   /** It says what the receiver holds, and leaves any other question about the effect open. */
   private void settleLoss(
       Entry entry, Cause asked, EffectView.Decision decision, String answer, long now) {
-    entry.decisions = Entry.plus(entry.decisions, decision);
+    entry.words.add(decision);
     if (decision.resolution() == HOLDS) {
       lossAnswers.holds(entry, answer, now);
       return;
     }
     lossAnswers.asShown(entry, asked, answer);
-    if (asked == Cause.MAYBE_SENT && entry.question == null) {
+    if (asked == Cause.MAYBE_SENT && entry.words.question() == null) {
       reconciler.permits.byWord(entry);
     }
     reconciler.reconcile(entry, now);
@@ -418,11 +402,11 @@ final class Resolver {
       }
     }
     List<Entry> group = reconciler.groupOf(carrier);
-    if (group.size() > 1 && group.stream().anyMatch(member -> member.leftOld)) {
+    if (group.size() > 1 && group.stream().anyMatch(member -> member.words.isOldLeft())) {
       // Each right one is a question of its own.
       for (Entry member : group) {
         Objects.requireNonNull(member.operation).orphan(member.id);
-        book.save(member);
+        store.save(member);
       }
       group.forEach(member -> reconciler.reconcile(member, now));
     } else {
@@ -466,7 +450,9 @@ final class Resolver {
     } else {
       reconciler.compensatedUnseen(entry, entry.corrected(), now);
       // That is also about the send that may follow.
-      entry.question = entry.question == Cause.LATE ? entry.question : null;
+      if (entry.words.question() != Cause.LATE) {
+        entry.words.dropQuestion();
+      }
     }
     reconciler.reconcile(entry, now);
   }
@@ -474,7 +460,7 @@ final class Resolver {
   private void send(Entry entry, long now) {
     Operation operation = entry.operation;
     if (operation == null) {
-      entry.question = null;
+      entry.words.dropQuestion();
     } else if (operation.cause == Cause.REFUSED
         || operation.cause == Cause.COMPENSATION_THREW
         || !operation.isRepeatable()) {

@@ -156,7 +156,7 @@ final class Results {
           entry.key,
           handler.name(),
           input(kinds.asTakenAt(Position.END, handler), entry, held),
-          entry.isUnsure() || entry.leftInLoss,
+          entry.doubts.isUnsure() || entry.doubts.leftInLoss(),
           entry.payer());
     }
     return true;

@@ -7,7 +7,7 @@ import dev.unpick.model.view.Backlogs;
 import java.util.List;
 
 /** Counts the outbox's queues, and looks at the first entries of each. */
-record Sampler(OutboxStore book, Lanes lanes, SteadyClock clock) {
+record Sampler(OutboxStore store, Lanes lanes, SteadyClock clock) {
   private static final int EXAMINED = 64;
 
   /** Returns the kind and the last error of what has been failing for longest, or empty. */
@@ -18,13 +18,13 @@ record Sampler(OutboxStore book, Lanes lanes, SteadyClock clock) {
     for (Stage stage : Stage.values()) {
       int queues = stage.isInLane() ? lanes.count() : stage == Stage.DELAYED ? 1 : 0;
       for (int lane = 0; lane < queues; lane++) {
-        int size = book.size(stage, lane, room);
+        int size = store.queues.size(stage, lane, room);
         waiting.count(size);
         room -= size;
-        List<EffectId> ids = book.page(stage, lane, null, EXAMINED);
+        List<EffectId> ids = store.queues.page(stage, lane, null, EXAMINED);
         var quota = Quota.page(EXAMINED);
         for (int index = 0; index < ids.size() && !quota.isSpent(); index++) {
-          Entry entry = book.get(ids.get(index));
+          Entry entry = store.get(ids.get(index));
           quota.spend(entry.chars());
           Operation operation = entry.operation;
           // A receiver that has taken a request may rightly need weeks for it.
@@ -43,11 +43,11 @@ record Sampler(OutboxStore book, Lanes lanes, SteadyClock clock) {
   }
 
   void sampleParked(QueueSample decisions) {
-    decisions.count(book.parked());
+    decisions.count(store.queues.parked());
     var quota = Quota.page(EXAMINED);
-    for (EffectId id : book.page(Stage.PARKED, 0, null, EXAMINED)) {
+    for (EffectId id : store.queues.page(Stage.PARKED, 0, null, EXAMINED)) {
       if (!quota.isSpent()) {
-        Entry entry = book.get(id);
+        Entry entry = store.get(id);
         quota.spend(entry.chars());
         time(entry, decisions);
       }
@@ -55,11 +55,11 @@ record Sampler(OutboxStore book, Lanes lanes, SteadyClock clock) {
   }
 
   private static void time(Entry entry, QueueSample sample) {
-    if (entry.decisions.isEmpty()) {
+    if (entry.words.decisions().isEmpty()) {
       sample.madeBy(
           entry.listings.isEmpty() ? 0 : entry.listings.getLast().repair(), entry.position());
     } else {
-      sample.since(entry.decisions.getLast().atMicros());
+      sample.since(entry.words.decisions().getLast().atMicros());
     }
   }
 }

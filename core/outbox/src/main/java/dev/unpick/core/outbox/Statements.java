@@ -41,16 +41,16 @@ final class Statements {
   }
 
   private final Staging staging;
-  private final OutboxStore book;
+  private final OutboxStore store;
   private final Register<State> state;
   private final Register<Long> made;
 
   /** By addressee. By token, the same again for each key that is an effect's of this partition. */
   private final StateTable<Name, Listed> lists;
 
-  Statements(Staging staging, OutboxStore book) {
+  Statements(Staging staging, OutboxStore store) {
     this.staging = staging;
-    this.book = book;
+    this.store = store;
     state =
         staging.register(
             OutboxStore.QUEUES,
@@ -72,12 +72,12 @@ final class Statements {
         kind,
         word,
         (old, _) -> word.others == null ? new Word(word.decision, word.clock, old.others) : word);
-    state.set(new State(book.losses(), clock, byKind));
+    state.set(new State(store.losses(), clock, byKind));
     byAddressee.forEach(
         (addressee, held) -> {
           lists.put(new Name(clock, false, addressee), new Listed(held));
           for (Holding each : held) {
-            if (each.key() != null && book.isOwnKey(each.key())) {
+            if (each.key() != null && store.isOwnKey(each.key())) {
               var name = new Name(clock, true, EffectId.tokenOf(each.key()));
               lists.put(name, new Listed(Entry.plus(orNone(lists.get(name)), each)));
             }
@@ -94,7 +94,7 @@ final class Statements {
   }
 
   private boolean isInForce() {
-    return state.get().losses == book.losses() && state.get().clock >= book.expiredBefore();
+    return state.get().losses == store.losses() && state.get().clock >= store.expiredBefore();
   }
 
   @Nullable Word wordOn(String kind) {
@@ -139,7 +139,7 @@ final class Statements {
   /** Call it when entries have expired. */
   void expire() {
     if (!state.get().byKind.isEmpty()) {
-      staging.clearBelow(OutboxStore.STATED, Keys.of(book.expiredBefore()));
+      staging.clearBelow(OutboxStore.STATED, Keys.of(store.expiredBefore()));
     }
   }
 }

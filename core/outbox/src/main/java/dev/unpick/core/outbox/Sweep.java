@@ -7,15 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One pass over a queue, a page at a time, after what its effects wait for may have come. */
 final class Sweep {
-  private final OutboxStore book;
+  private final OutboxStore store;
   private final Stage stage;
   private @Nullable EffectId cursor;
 
   /** A new leader cannot know whether the last one got to the end. */
   private boolean isDue = true;
 
-  Sweep(OutboxStore book, Stage stage) {
-    this.book = book;
+  Sweep(OutboxStore store, Stage stage) {
+    this.store = store;
     this.stage = stage;
   }
 
@@ -33,7 +33,7 @@ final class Sweep {
     if (!isDue) {
       return;
     }
-    List<EffectId> page = book.page(stage, 0, cursor, limit);
+    List<EffectId> page = store.queues.page(stage, 0, cursor, limit);
     for (EffectId id : page) {
       cursor = id;
       if (!visitor.test(id)) {

@@ -10,13 +10,13 @@ import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the outside effects that were open when their partition went back in time. */
-record UnsureEffects(String cluster, OutboxStore book, Lanes lanes, Kinds kinds) {
+record UnsureEffects(String cluster, OutboxStore store, Lanes lanes, Kinds kinds) {
   Page<RestoreStatus.OpenEffect> page(@Nullable EffectId after, int limit) {
     var found = new ArrayList<RestoreStatus.OpenEffect>();
     var quota = Quota.page(limit);
-    for (EffectId id : book.open(lanes.count(), after, limit)) {
-      Entry entry = book.get(id);
-      Run.Effect effect = entry.isUnsure() && hasWork(entry) ? entry.subject() : null;
+    for (EffectId id : store.queues.open(lanes.count(), after, limit)) {
+      Entry entry = store.get(id);
+      Run.Effect effect = entry.doubts.isUnsure() && hasWork(entry) ? entry.subject() : null;
       if (effect != null && !isPosting(effect)) {
         Operation step = entry.operation;
         String key = step == null ? null : entry.key(cluster, step.number);

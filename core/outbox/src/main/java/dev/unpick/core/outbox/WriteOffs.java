@@ -12,14 +12,14 @@ import java.util.Objects;
  * Operations that were dropped after a person had called them lost. A sender that was only paused
  * may yet carry one out, and say so. Until then each waits in an entry that no queue has.
  */
-record WriteOffs(String cluster, OutboxStore book, Listings listings) {
+record WriteOffs(String cluster, OutboxStore store, Listings listings) {
   private static final String KEPT = "#written-off-";
   private static final String ASKED = "#not-lost-";
 
   /** Called before a carrier's operation is dropped. */
   void keep(Entry carrier, List<Entry> group) {
     if (carrier.operation == null
-        || carrier.decisions.stream()
+        || carrier.words.decisions().stream()
             .noneMatch(word -> word.resolution() == OutboxCommand.Resolution.LOST)) {
       return;
     }
@@ -33,7 +33,7 @@ record WriteOffs(String cluster, OutboxStore book, Listings listings) {
           dropped.step == Operation.Step.SEND
               ? member.key(cluster, number)
               : member.sendKey(cluster, member.heldOperation));
-      book.save(kept);
+      store.save(kept);
     }
   }
 
@@ -43,14 +43,14 @@ record WriteOffs(String cluster, OutboxStore book, Listings listings) {
    * @return under the id of each effect that it was for, the operation and the key of its subject
    */
   List<Entry> take(Entry carrier, int number) {
-    Entry first = book.find(idOf(carrier.id, KEPT, carrier.id, number));
+    Entry first = store.find(idOf(carrier.id, KEPT, carrier.id, number));
     if (first == null || first.operation == null) {
       return List.of();
     }
     List<EffectId> members = first.operation.members;
     var all = new ArrayList<Entry>();
-    for (Entry member : members.isEmpty() ? List.of(carrier) : book.retained(members)) {
-      Entry kept = book.get(idOf(member.id, KEPT, carrier.id, number));
+    for (Entry member : members.isEmpty() ? List.of(carrier) : store.retained(members)) {
+      Entry kept = store.get(idOf(member.id, KEPT, carrier.id, number));
       var done = new Entry(member.id);
       done.release = kept.release;
       done.operation = kept.operation;
@@ -58,7 +58,7 @@ record WriteOffs(String cluster, OutboxStore book, Listings listings) {
       done.inherit(carrier.key(cluster, number));
       all.add(done);
       kept.operation = null;
-      book.save(kept);
+      store.save(kept);
     }
     return all;
   }
@@ -74,7 +74,7 @@ record WriteOffs(String cluster, OutboxStore book, Listings listings) {
       origin.told =
           Entry.plus(
               origin.told, new ConfirmedCorrection(key, own, done.subject, done.target, false));
-      book.save(origin);
+      store.save(origin);
     }
     if (holder != null && !reconciler.family.isUnderWay(reconciler.family.actorFor(holder))) {
       for (Entry rival : reconciler.family.rivalsOf(holder)) {
@@ -82,9 +82,9 @@ record WriteOffs(String cluster, OutboxStore book, Listings listings) {
       }
       reconciler.abandon(reconciler.carrierOf(holder), now);
       holder.held = done.target == null ? null : holder.named(done.target);
-      holder.left = false;
-      holder.leftOld = false;
-      holder.question = Cause.NOT_LOST;
+      holder.words.takeUp();
+      holder.words.forgetOld();
+      holder.words.ask(Cause.NOT_LOST);
       reconciler.reconcile(holder, now);
     } else if (done.step != Operation.Step.VOID) {
       var linked = new Entry(idOf(origin.id, ASKED, taken.id, own.hashCode()));
@@ -102,7 +102,7 @@ record WriteOffs(String cluster, OutboxStore book, Listings listings) {
             case REVERSE -> origin.named(done.subject);
             case CORRECT -> holder == null ? null : holder.corrected();
           };
-      linked.question = Cause.NOT_LOST;
+      linked.words.ask(Cause.NOT_LOST);
       reconciler.family.adopt(origin, linked);
       if (!origin.listings.isEmpty() && !linked.isRight()) {
         listings.open(linked, origin.listings.getLast().repair(), done.subject);

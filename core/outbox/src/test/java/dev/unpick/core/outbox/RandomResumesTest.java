@@ -173,7 +173,8 @@ class RandomResumesTest {
             .forEach(it -> owners.put(it, id));
       }
       OutboxStore book = rig.book();
-      for (EffectId id : Stream.concat(ids.stream(), book.open(16, null, 99).stream()).toList()) {
+      for (EffectId id :
+          Stream.concat(ids.stream(), book.queues.open(16, null, 99).stream()).toList()) {
         Entry entry = book.findOrDelivered(id);
         if (entry.held != null || entry.implied) {
           owners.put(entry.sendKey("rig", entry.heldOperation), id);

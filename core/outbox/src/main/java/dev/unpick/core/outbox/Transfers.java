@@ -1,0 +1,89 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.outbox.Entry.Move;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.history.Run;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One effect's side of its {@link Handovers}. */
+final class Transfers {
+  /**
+   * It is one of the {@link ReplacedEffects}, and awaits its taker's word.
+   *
+   * @param given what it has handed over. Earlier formats lack it
+   */
+  private record Wait(EffectId taker, Run.@Nullable Effect given) {}
+
+  private long repair;
+  private @Nullable Wait wait;
+  private List<Move> givers = List.of();
+  private Map<String, Move> moves = Map.of();
+
+  /** The one that made its last handover, or 0. */
+  long repair() {
+    return repair;
+  }
+
+  void madeIn(long number) {
+    repair = number;
+  }
+
+  @Nullable EffectId taker() {
+    return wait == null ? null : wait.taker;
+  }
+
+  Run.@Nullable Effect given() {
+    return wait == null ? null : wait.given;
+  }
+
+  void awaitTaker(EffectId taker, Run.@Nullable Effect given) {
+    wait = new Wait(taker, given);
+  }
+
+  void endWait() {
+    wait = null;
+  }
+
+  /** The {@link ReplacedEffects} that await its word, and those that withheld what it holds. */
+  List<Move> givers() {
+    return givers;
+  }
+
+  void addGiver(Move giver) {
+    givers = givers.contains(giver) ? givers : Entry.plus(givers, giver);
+  }
+
+  void takeGiversOf(Transfers other) {
+    givers = other.givers;
+  }
+
+  void dropGivers() {
+    givers = List.of();
+  }
+
+  /** By key, what its whole {@link Family} has handed over, if it is the origin. */
+  Map<String, Move> moves() {
+    return moves;
+  }
+
+  @Nullable Move moveOf(String key) {
+    return moves.get(key);
+  }
+
+  boolean hasGivenAny() {
+    return !moves.isEmpty();
+  }
+
+  void gone(String key, Move move) {
+    moves = new TreeMap<>(moves);
+    moves.put(key, move);
+  }
+
+  void back(String key) {
+    moves = new TreeMap<>(moves);
+    moves.remove(key);
+  }
+}
