@@ -43,6 +43,9 @@ The trial met the first three as wrong answers. `RuleTrapsTest` has all.
 6. Steps commit separately, so a total and its lines disagree for a moment. Readers of that moment are put right by 1 and 2.
 7. A kept run would bring old derived values back, so no rule counts for a transaction that cites receipts.
 8. Found while building: after a restore has lost a revocation, Unpick's "right" price is the agent's. Rules would have tripled every new order. `StrayRows` keeps rules off such rows until both sides agree.
+9. Found by following the tutorial with another schema: a nightly job worked every member's fee out again. For those who had joined at the wrong price that changed nothing, and the design took an unchanged copy for a save of the whole row.
+   So the wrong fee was written over the repaired one, 750 of 1,500 members stayed charged tenfold, and `{"as": "rules"}` did not reach them. Letting the rule count whenever it fits would reprice an old order that is saved after an agent has put its price back.
+   Now both readings are worked out. Where they agree the cell is put right, and otherwise a person is asked (`UnchangedSavesTest`).
 
 ## Decisions
 

@@ -150,15 +150,16 @@ public final class CommitRules {
       readsParent |= !table.children();
       isNew |= table.children() || table.link().stream().anyMatch(row::changes);
     }
-    // A save of the whole row repeats the value, whatever the parent holds by now.
-    if (isNew || !readsParent) {
-      String key = row.last.row().key();
-      derivations.add(
-          new Ranked(
-              written.rank(),
-              new Derivation(
-                  place, key, joined, row.value(rule.column()), Derivation.Fit.UNKNOWN, null)));
-    }
+    var derivation =
+        new Derivation(
+            place,
+            row.last.row().key(),
+            joined,
+            row.value(rule.column()),
+            Derivation.Fit.UNKNOWN,
+            null,
+            readsParent && !isNew ? true : null);
+    derivations.add(new Ranked(written.rank(), derivation));
   }
 
   /** Empty if a table or a column is missing, as it can be after a change that no trigger saw. */

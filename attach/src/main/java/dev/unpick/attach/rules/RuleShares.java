@@ -108,7 +108,9 @@ public final class RuleShares implements Evaluation.Rows {
         rows.put(edit.row(), Optional.ofNullable(edit.after()));
       }
       for (Derivation derivation : ruled.derivations()) {
-        tryOn(ruled.rules().get(derivation.rule()), derivation);
+        if (derivation.repeated() == null) {
+          tryOn(ruled.rules().get(derivation.rule()), derivation);
+        }
       }
       for (Edit edit : commit.edits().reversed()) {
         rows.put(edit.row(), Optional.ofNullable(edit.before()));

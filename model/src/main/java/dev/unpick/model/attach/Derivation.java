@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param joined for each of the rule's {@linkplain Rule#others other tables}
  * @param written what the transaction left in the cell
  * @param held with {@link Fit#DIFFERS}, what the rule gave from the database's own values
+ * @param repeated true if it saved a parent's value unchanged. A save of the whole row does that,
+ *     whatever the parent holds by now, and so does a job that works the value out again
  */
 public record Derivation(
     int rule,
@@ -17,7 +19,8 @@ public record Derivation(
     List<Joined> joined,
     @Nullable String written,
     Fit fit,
-    @Nullable String held) {
+    @Nullable String held,
+    @Nullable Boolean repeated) {
   /** Whether the rule explains what was written. */
   public enum Fit {
     /** It gave that value from what the database held. */
@@ -35,6 +38,11 @@ public record Derivation(
   public record Joined(List<String> keys, List<String> link) {}
 
   public Derivation with(List<Joined> rows, Fit found, @Nullable String result) {
-    return new Derivation(rule, key, rows, written, found, result);
+    return new Derivation(rule, key, rows, written, found, result, repeated);
+  }
+
+  /** Nothing needs to explain a value that was there already. */
+  public boolean lacksExplanation() {
+    return fit != Fit.COUNTS && repeated == null;
   }
 }

@@ -36,6 +36,9 @@ final class Rederiver implements Evaluation.Rows {
   /** The cells for which a rule counts. */
   final Set<Cell> explained = new HashSet<>();
 
+  /** The right values that the transaction has written over, where it found others. */
+  final Map<Cell, Evaluation.Result> replaced = new HashMap<>();
+
   @Nullable Trouble unexplained;
   @Nullable Trouble unsent;
 
@@ -70,13 +73,30 @@ final class Rederiver implements Evaluation.Rows {
         derivation.fit() == Derivation.Fit.UNKNOWN
             ? null
             : Evaluation.of(rule, derivation, this).orElse(null);
+    var cell = new Cell(row, rule.column().slot());
     boolean counts = derivation.fit() == Derivation.Fit.COUNTS;
+    if (derivation.repeated() != null && as != Recast.RULES) {
+      // Had it only repeated the value, the cell would keep this one.
+      String kept = replaced.getOrDefault(cell, new Evaluation.Result(derivation.written())).text();
+      boolean isUntried = derivation.fit() == Derivation.Fit.UNKNOWN && replaced.containsKey(cell);
+      if (as != null || !(counts || isUntried)) {
+        return;
+      }
+      if (right == null || !rule.agrees(kept, right.text())) {
+        doubt(
+            rule,
+            derivation,
+            right,
+            "it saved that unchanged, and may or may not have worked it out again");
+        return;
+      }
+    }
     if (right != null && as != Recast.ROWS && (counts || as == Recast.RULES)) {
       CellTable.Slot slot = cells.new RightRow(context, row).slot(rule.column());
       boolean isRight = rule.agrees(slot.get(), right.text());
       // Unpick has only the digest of a long value, so it cannot copy that.
       if (isRight || !CellChange.isDigest(right.text())) {
-        explained.add(new Cell(row, rule.column().slot()));
+        explained.add(cell);
         if (!isRight) {
           slot.set(right.text());
           put(rule, derivation, right);
@@ -86,7 +106,13 @@ final class Rederiver implements Evaluation.Rows {
     }
     String held = counts ? derivation.written() : derivation.held();
     if (right == null || !rule.agrees(held, right.text())) {
-      doubt(rule, derivation, right);
+      doubt(
+          rule,
+          derivation,
+          right,
+          derivation.fit() == Derivation.Fit.DIFFERS
+              ? "its rule does not count for it. What the rule reads was wrong"
+              : "its rule cannot be worked out there");
     }
   }
 
@@ -101,7 +127,8 @@ final class Rederiver implements Evaluation.Rows {
   }
 
   /** A rule that could not be tried is no finding by itself, but names those that there are. */
-  private void doubt(Rule rule, Derivation derivation, Evaluation.@Nullable Result right) {
+  private void doubt(
+      Rule rule, Derivation derivation, Evaluation.@Nullable Result right, String why) {
     if (derivation.fit() != Derivation.Fit.UNKNOWN) {
       String shown = right == null ? derivation.written() : right.text();
       findings.value(named(rule, derivation), rule.column(), derivation.written(), shown);
@@ -111,12 +138,7 @@ final class Rederiver implements Evaluation.Rows {
           new Trouble(
               rule.target(),
               "What it wrote to %s of %s stands, since %s"
-                  .formatted(
-                      rule.target(),
-                      derivation.key(),
-                      derivation.fit() == Derivation.Fit.DIFFERS
-                          ? "its rule does not count for it. What the rule reads was wrong"
-                          : "its rule cannot be worked out there"));
+                  .formatted(rule.target(), derivation.key(), why));
     }
   }
 

@@ -141,7 +141,8 @@ public final class RuleCheck {
       }
       room -= cells;
       boolean fits =
-          rule.agrees(result.text(), asked.written()) || fitsEarlier(rule, counting, read);
+          rule.agrees(result.text(), asked.written())
+              || (asked.repeated() == null && fitsEarlier(rule, counting, read));
       // A kept run stands in for one whose receipts have changed, and would bring old values back.
       boolean counts =
           fits

@@ -67,7 +67,7 @@ public final class UnexplainedWrites {
 
   public void add(Action action, long committedMicros, Ruled ruled) {
     List<Derivation> cells =
-        ruled.derivations().stream().filter(it -> it.fit() != Derivation.Fit.COUNTS).toList();
+        ruled.derivations().stream().filter(Derivation::lacksExplanation).toList();
     if (cells.isEmpty()) {
       return;
     }
