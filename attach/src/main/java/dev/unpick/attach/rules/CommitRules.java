@@ -158,7 +158,7 @@ public final class CommitRules {
             row.value(rule.column()),
             Derivation.Fit.UNKNOWN,
             null,
-            readsParent && !isNew ? true : null);
+            (readsParent && !isNew) ? true : null);
     derivations.add(new Ranked(written.rank(), derivation));
   }
 
