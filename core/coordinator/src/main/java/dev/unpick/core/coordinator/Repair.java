@@ -3,6 +3,7 @@ package dev.unpick.core.coordinator;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.Claimed;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -104,10 +105,10 @@ final class Repair {
   long sizedEpoch;
 
   /** The attempt whose drafts are all final, so that its keys may switch. */
-  long finalEpoch;
+  private long finalEpoch;
 
   /** No partition's clock was past this when that attempt came to rest. */
-  long finalClock;
+  private long finalClock;
 
   /** Null until it has been drafted whole. */
   @Nullable LastDraft lastDraft;
@@ -250,6 +251,16 @@ final class Repair {
   /** Throws unless it has an attempt. */
   long epoch() {
     return Objects.requireNonNull(attempt).epoch();
+  }
+
+  /** All that is before this is final. It is the start until its attempt has come to rest. */
+  Position finalBefore() {
+    return finalEpoch == epoch() ? Position.before(finalClock + 1) : Position.START;
+  }
+
+  void cameToRest(long furthestClock) {
+    finalEpoch = epoch();
+    finalClock = furthestClock;
   }
 
   /** Whether its attempt is beside another's. */

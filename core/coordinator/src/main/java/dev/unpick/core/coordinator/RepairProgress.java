@@ -130,7 +130,7 @@ final class RepairProgress {
       losingEpoch.set(fenceWidth.isLosing() ? repair.epoch() : 0);
     }
     seal(now);
-    issued = Position.max(issued, sealing.frontier());
+    issued = Position.max(issued, repair.finalBefore());
     return false;
   }
 

@@ -72,7 +72,7 @@ final class Sealing {
   }
 
   boolean isFinal() {
-    return repair.finalEpoch == repair.epoch();
+    return !repair.finalBefore().equals(Position.START);
   }
 
   /** Whether a seal holds, and waits for some partition's promise. */
@@ -92,14 +92,6 @@ final class Sealing {
   /** Whether all is drafted that came before the approval. */
   boolean isDrafted() {
     return drafted;
-  }
-
-  /**
-   * At rest under a seal, all that has run is final. So no key waits for the clock of a partition
-   * that has gone down since.
-   */
-  Position frontier() {
-    return isFinal() ? Position.before(repair.finalClock + 1) : Position.START;
   }
 
   /** Call it in each step, once the repair has been approved. */
@@ -145,11 +137,13 @@ final class Sealing {
     backlog = new LiveBacklog();
   }
 
-  /** This is the commit point. */
+  /**
+   * This is the commit point. At rest under a seal, all that has run is final, so no key waits for
+   * the clock of a partition that has gone down since.
+   */
   void finishIfAtRest(Set<Integer> bystanders) {
     if (isPending() && unrested(bystanders).isAtEnd()) {
-      repair.finalEpoch = repair.epoch();
-      repair.finalClock = reports.furthestClock();
+      repair.cameToRest(reports.furthestClock());
       repairStore.save(repair);
     }
   }
