@@ -22,3 +22,18 @@ A restore's cut has only committed batches, and keeps its exact time. So does a 
 ## Checks
 
 `PartitionGoesBackTest.alsoIfItsLogEndsInWhatALeaderDidAfterItWasReplaced`. In seeds with deposed leaders, the simulator now cuts a leader off, lets clients go on writing to it, and resumes from its replica.
+
+## Two actions at one position
+
+The first run of that found more, in 4 of 160 seeds. Past the committed ceiling both leaders issue positions, so an action of the tail can have the position of a lost one. At 2,000 actions a second that is one in 500 of the tail.
+The lost action's call then passed for the kept one's, and the kept one's own call never ran.
+
+| Option (argued) | |
+|---|---|
+| A [lineage](lineage-in-positions.md) for every leader | The one complete answer. Every id would carry one from the first handover on, with up to four more bytes for each stored position |
+| A leader runs nothing past its committed ceiling once commits are late | It stalls a cluster whose commits take over 125 ms, and misses the first write after an idle time or a pause |
+| **Compare what was sent, and ask** | Chosen. It costs nothing without a loss |
+
+A receiver now sends a digest of each call's or posting's input with its question about the sender. If the action at that position is from the lost time and sent no such thing, the receiver's action awaits a `run-lost` decision (`Namesakes`).
+Its text names the kept action, whose own call Unpick does not make for it. A lost repair can also have changed an input, so the call is not undone unasked.
+The simulator's checkers know an action by its position, so it drops a tail that collides. `aPersonIsAskedIfThatLeaderHasUsedALostCallersPosition` has that case.

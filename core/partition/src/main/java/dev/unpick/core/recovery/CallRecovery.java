@@ -3,6 +3,7 @@ package dev.unpick.core.recovery;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.partition.Namesakes;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.StateTable;
@@ -175,7 +176,9 @@ public final class CallRecovery {
       }
       question =
           new Frame.Callers(
-              search.checked, page.calls.stream().map(CallRecovery::callerOf).toList());
+              search.checked,
+              page.calls.stream().map(CallRecovery::callerOf).toList(),
+              page.calls.stream().map(Namesakes::digestOf).toList());
     }
     askedAt.put(source, now);
     parts.post().send(source, question);
@@ -190,9 +193,11 @@ public final class CallRecovery {
     }
     Set<Position> lost = Set.copyOf(answer.callers());
     for (Action call : page.calls) {
+      var id = new ActionId(parts.id(), call.position());
       if (lost.contains(callerOf(call))) {
-        var orphan = new ActionId(parts.id(), call.position());
-        followUps.accept(Ruling.Verdict.orphaned(orphan, search.lostCallers == Lost.ALL));
+        followUps.accept(Ruling.Verdict.orphaned(id, search.lostCallers == Lost.ALL));
+      } else if (answer.namesakes().contains(callerOf(call))) {
+        followUps.accept(Namesakes.ask(id, new ActionId(source, callerOf(call))));
       }
     }
     save(source, search.at(page.next, search.fetched));
@@ -217,7 +222,7 @@ public final class CallRecovery {
       if (action.origin() instanceof Origin.Called call
           && call.source() == source
           && call.parent().clock() > search.from) {
-        calls.add(action);
+        calls.add(HistoryCodec.ACTION.decode(record));
       }
     }
     return new Page(calls, reached >= last || !quota.isSpent() ? Search.ALL : reached);

@@ -2,6 +2,7 @@ package dev.unpick.core.recovery;
 
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.partition.Namesakes;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Reruns;
 import dev.unpick.model.Position;
@@ -11,7 +12,6 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 
 /** The caller's side of {@link CallRecovery}: what its history says that it has sent. */
@@ -67,9 +67,18 @@ public final class SentCalls {
   }
 
   public void serve(int callee, Frame.Callers callers) {
-    List<Position> lost =
-        callers.callers().stream().filter(caller -> parts.history().live(caller) == null).toList();
-    parts.post().send(callee, new Frame.LostCallers(callers.page(), lost));
+    var lost = new ArrayList<Position>();
+    var namesakes = new ArrayList<Position>();
+    for (int index = 0; index < callers.callers().size(); index++) {
+      Position at = callers.callers().get(index);
+      Action caller = parts.history().live(at);
+      if (caller == null) {
+        lost.add(at);
+      } else if (Namesakes.isOne(parts.loss(), caller, callers.digests().get(index))) {
+        namesakes.add(at);
+      }
+    }
+    parts.post().send(callee, new Frame.LostCallers(callers.page(), lost, namesakes));
   }
 
   /** A call that was sent live, as repairs have left it. One that they withdrew has no input. */

@@ -4,6 +4,7 @@ import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Losses;
 import dev.unpick.core.link.Posting;
+import dev.unpick.core.partition.Namesakes;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.SentPostings;
 import dev.unpick.core.replay.Message;
@@ -147,7 +148,9 @@ final class LossScan {
         && request.sender() instanceof ActionId(int sender, Position position)
         && position.isLive()
         && mayBeLost(sender, position)) {
-      messenger.send(sender, new Message.Sender(action.position(), position, false));
+      messenger.send(
+          sender,
+          new Message.Sender(action.position(), position, false, Namesakes.digestOf(action)));
     }
   }
 
@@ -169,9 +172,16 @@ final class LossScan {
   void receive(int from, Message.Sender message) {
     if (message.isLost()) {
       var orphan = new ActionId(parts.id(), message.position());
-      host.requestVerdict(Ruling.Verdict.orphaned(orphan, isEmptied(from)));
-    } else if (parts.history().live(message.sender()) == null) {
-      messenger.send(from, new Message.Sender(message.position(), message.sender(), true));
+      host.requestVerdict(
+          message.digest() == 0
+              ? Ruling.Verdict.orphaned(orphan, isEmptied(from))
+              : Namesakes.ask(orphan, new ActionId(from, message.sender())));
+      return;
+    }
+    Action sender = parts.history().live(message.sender());
+    if (sender == null || Namesakes.isOne(parts.loss(), sender, message.digest())) {
+      long digest = sender == null ? 0 : message.digest();
+      messenger.send(from, new Message.Sender(message.position(), message.sender(), true, digest));
     }
   }
 
