@@ -37,3 +37,10 @@ The lost action's call then passed for the kept one's, and the kept one's own ca
 A receiver now sends a digest of each call's or posting's input with its question about the sender. If the action at that position is from the lost time and sent no such thing, the receiver's action awaits a `run-lost` decision (`Namesakes`).
 Its text names the kept action, whose own call Unpick does not make for it. A lost repair can also have changed an input, so the call is not undone unasked.
 The simulator's checkers know an action by its position, so it drops a tail that collides. `aPersonIsAskedIfThatLeaderHasUsedALostCallersPosition` has that case.
+
+## One request in both
+
+Seed 1101 then paid twice. A client that the old leader did not answer repeated its request at the new one, which paid. The resume kept the old leader's run, whose payment left under another key.
+The first fix took the tail to begin at the committed ceiling, and the seed still failed: that ceiling bounds the lost actions, but the tail begins up to a lease below it. On real nodes the same mistake left two of a tail's calls unsent.
+So a loss that another leader's stamp shows now begins a lease earlier. The open effects of the tail's actions now await a person, as those of a repeated request do. That happens only once a peer shows the stamp of a leader that this history never had, so a resume from a follower asks nothing more.
+The coordinator is always such a peer, unless it was resumed too: no leader sends anything before it has answered.

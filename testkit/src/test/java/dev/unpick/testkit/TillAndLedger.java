@@ -36,6 +36,9 @@ final class TillAndLedger {
           .voidable()
           .deduplicatedFor(Duration.ofDays(1));
 
+  static final EffectKind<Sale> TIP =
+      EffectKind.through("bank", "tip", Sale.class).voidable().deduplicatedFor(Duration.ofDays(1));
+
   private static final Table MENU = Table.of("till", "menu");
   private static final Field<String> SPECIAL = MENU.text("special");
 
@@ -46,6 +49,8 @@ final class TillAndLedger {
                   Service.named("till")
                       .tables(TABS, MENU)
                       .handler(Handler.of(SELL, 1, TillAndLedger::sell))
+                      .effect(TIP)
+                      .handler(Handler.of(new Endpoint<>("till", "tip", Sale.class, "customer"), 1, (it, sale) -> it.effect("tip", TIP, sale.item, sale)))
                       .build(),
                   1)
               .add(

@@ -212,11 +212,14 @@ public final class Outbox {
     return new UnsureEffects(parts.cluster, store, parts.lanes, parts.kinds).page(after, limit);
   }
 
-  /** The action that has just requested its effects may have run before, under other keys. */
+  /** An action whose effects have yet to leave may also have run elsewhere, under other keys. */
   public void mayHaveLeft(Action action, long now) {
     for (Run.Effect effect : action.run().effects()) {
-      parts.lostSteps.askIfSentBefore(
-          store.get(id(action.position(), effect.name())), clock.read(now));
+      Entry entry = store.find(id(action.position(), effect.name()));
+      if (entry != null && entry.stage() != Stage.SETTLED && entry.words.decisions().isEmpty() && entry.listings.isEmpty()) {
+        reconciler.land(entry);
+        parts.lostSteps.askIfSentBefore(entry, clock.read(now));
+      }
     }
   }
 

@@ -32,6 +32,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.codec.HistoryCodec;
 import java.util.stream.IntStream;
 
 /**
@@ -46,6 +48,7 @@ public final class Recovery implements HistoryCheck.Listener {
   private final Parts parts;
   private final Repairs repairs;
   private final ObjLongConsumer<HistoryLost> doubtUnfinished;
+  private final ObjLongConsumer<Action> mayHaveRun;
   private final LeaderTerms tenures;
   private final HistoryCheck check;
   private final IdleLinkProbe idleLinkProbe;
@@ -61,6 +64,7 @@ public final class Recovery implements HistoryCheck.Listener {
 
   /**
    * @param doubtUnfinished takes each loss, however it was noticed, and the time
+   * @param mayHaveRun takes each action whose request may also have run in what is lost
    */
   public Recovery(
       Parts parts,
@@ -68,7 +72,9 @@ public final class Recovery implements HistoryCheck.Listener {
       Links<?> outboxLinks,
       Repairs repairs,
       ObjLongConsumer<HistoryLost> doubtUnfinished,
+      ObjLongConsumer<Action> mayHaveRun,
       long now) {
+    this.mayHaveRun = mayHaveRun;
     this.doubtUnfinished = doubtUnfinished;
     this.parts = parts;
     this.repairs = repairs;
@@ -177,12 +183,26 @@ public final class Recovery implements HistoryCheck.Listener {
       raise(found, now);
       idleLinkProbe.pingEverybody();
     }
+    doubtStrays(found.afterClock(), tenures.strayedThrough(heard), now);
     if (witness != Catalog.COORDINATOR) {
       // Its look-ups may have registered it as a reader in what is lost.
       parts.readers().addToTable(RowRef.ANSWERS, witness);
       IntStream.range(0, parts.schema().tableCount())
           .forEach(table -> parts.readers().addToTable(table, witness));
       realign(witness, found);
+    }
+  }
+
+  /** A client that a replaced leader did not answer has repeated its request at the next. */
+  private void doubtStrays(long shared, long through, long now) {
+    for (long after = shared; after < through; ) {
+      List<byte[]> next = parts.staging().store().records(after, Quota.page(1));
+      Action action = next.isEmpty() ? null : HistoryCodec.ACTION.decode(next.getFirst());
+      if (action == null || action.position().clock() > through) {
+        return;
+      }
+      mayHaveRun.accept(action, now);
+      after = action.position().clock();
     }
   }
 

@@ -14,6 +14,7 @@ import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import dev.unpick.core.state.Clock;
 import org.jspecify.annotations.Nullable;
 
 /** A group's leaders so far, and how much of each one's work is in this history. */
@@ -137,13 +138,24 @@ public final class LeaderTerms {
     if (parting != null) {
       return lostAfter(parting, false, stamp.mark());
     }
-    parting =
-        ancestors()
-            .map(this::endOf)
-            .filter(end -> end.batch < stamp.batch() && end.issued.sharedClock <= stamp.mark())
-            .findFirst()
-            .orElse(endOf(NOBODY));
-    return lostAfter(parting, true, stamp.mark());
+    // What the replaced leader did alone is in no other history. It begins after the batch that had
+    // the last committed ceiling, which was sealed up to a lease below that.
+    HistoryLost lost = lostAfter(partingBefore(stamp), true, stamp.mark());
+    long shared = Math.max(Math.min(1, lost.afterClock()), lost.afterClock() - Clock.LEASE_MICROS - 1);
+    return new HistoryLost(shared, lost.untilClock(), lost.startedEmpty(), lost.predatesCopies());
+  }
+
+  /** Up to which clock value a leader may have gone on alone, beside a stamp's. Or else 0. */
+  public long strayedThrough(Stamp stamp) {
+    return ended.get(stamp.tenure()) == null ? partingBefore(stamp).issued.clock : 0;
+  }
+
+  private End partingBefore(Stamp stamp) {
+    return ancestors()
+        .map(this::endOf)
+        .filter(end -> end.batch < stamp.batch() && end.issued.sharedClock <= stamp.mark())
+        .findFirst()
+        .orElse(endOf(NOBODY));
   }
 
   private HistoryLost lostAfter(End end, boolean byAnother, long untilClock) {
