@@ -50,7 +50,11 @@ final class TillAndLedger {
                       .tables(TABS, MENU)
                       .handler(Handler.of(SELL, 1, TillAndLedger::sell))
                       .effect(TIP)
-                      .handler(Handler.of(new Endpoint<>("till", "tip", Sale.class, "customer"), 1, (it, sale) -> it.effect("tip", TIP, sale.item, sale)))
+                      .handler(
+                          Handler.of(
+                              new Endpoint<>("till", "tip", Sale.class, "customer"),
+                              1,
+                              (it, sale) -> it.effect("tip", TIP, sale.item, sale)))
                       .build(),
                   1)
               .add(

@@ -216,7 +216,10 @@ public final class Outbox {
   public void mayHaveLeft(Action action, long now) {
     for (Run.Effect effect : action.run().effects()) {
       Entry entry = store.find(id(action.position(), effect.name()));
-      if (entry != null && entry.stage() != Stage.SETTLED && entry.words.decisions().isEmpty() && entry.listings.isEmpty()) {
+      if (entry != null
+          && entry.stage() != Stage.SETTLED
+          && entry.words.decisions().isEmpty()
+          && entry.listings.isEmpty()) {
         reconciler.land(entry);
         parts.lostSteps.askIfSentBefore(entry, clock.read(now));
       }

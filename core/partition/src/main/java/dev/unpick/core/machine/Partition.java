@@ -105,7 +105,15 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
     lookAhead = new LookAhead(parts);
     var runner = new Runner(parts, repairs, lookups, lookAhead, outbox);
     lostCalls = new CallRecovery(parts, () -> repairs.standing().horizon(), this::requestVerdict);
-    recovery = new Recovery(parts, lostCalls, outbox.links(), repairs, this::doubtUnfinished, outbox::mayHaveLeft, now);
+    recovery =
+        new Recovery(
+            parts,
+            lostCalls,
+            outbox.links(),
+            repairs,
+            this::doubtUnfinished,
+            outbox::mayHaveLeft,
+            now);
     parts.clock().skipLost(now);
     outbox.leadAs(recovery.tenure());
     reported =

@@ -23,6 +23,8 @@ import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.store.CommitTime;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
@@ -32,8 +34,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
-import dev.unpick.model.history.Action;
-import dev.unpick.model.codec.HistoryCodec;
 import java.util.stream.IntStream;
 
 /**

@@ -2,6 +2,7 @@ package dev.unpick.core.loss;
 
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage.Stamp;
+import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -14,7 +15,6 @@ import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import dev.unpick.core.state.Clock;
 import org.jspecify.annotations.Nullable;
 
 /** A group's leaders so far, and how much of each one's work is in this history. */
@@ -141,7 +141,8 @@ public final class LeaderTerms {
     // What the replaced leader did alone is in no other history. It begins after the batch that had
     // the last committed ceiling, which was sealed up to a lease below that.
     HistoryLost lost = lostAfter(partingBefore(stamp), true, stamp.mark());
-    long shared = Math.max(Math.min(1, lost.afterClock()), lost.afterClock() - Clock.LEASE_MICROS - 1);
+    long shared =
+        Math.max(Math.min(1, lost.afterClock()), lost.afterClock() - Clock.LEASE_MICROS - 1);
     return new HistoryLost(shared, lost.untilClock(), lost.startedEmpty(), lost.predatesCopies());
   }
 
