@@ -94,7 +94,9 @@ final class Operations {
         digest = Hashes.of(digest, key);
       }
       // A lost history may have made the same request. Only an unheard effect is to repeat that.
-      boolean isNew = store.losses() > 0 && entry.doubts.unheard() == null;
+      // Nobody is asked what the receiver holds of a live one, so all its histories share keys.
+      boolean isNew =
+          store.losses() > 0 && entry.doubts.unheard() == null && !entry.listings.isEmpty();
       entry.bind(settings.cluster(), number, isNew ? Hashes.of(digest, tenure) : digest);
     }
     return operation;

@@ -68,6 +68,22 @@ class ResumedOutboxTest {
   }
 
   @Test
+  void aRefusedChargeIsSentAgainUnderTheKeyOfALostRetry_alsoAfterAnEarlierLoss() {
+    var lost = new Rig();
+    for (Rig history : List.of(lost, rig)) {
+      history.resume();
+      history.request(effect(CHARGE, "ann", "9"));
+      history.answer(history.next(), Outcome.refused("No funds"));
+    }
+    lost.resolve(Resolution.SEND, lost.parked().getFirst());
+    rig.resume();
+
+    say(Resolution.SEND);
+
+    assertThat(rig.next().key()).isEqualTo(lost.next().key());
+  }
+
+  @Test
   void butNotOnceItMayHaveForgottenTheKey() {
     rig.request(effect(CHARGE, "ann", "9"));
     rig.now += Duration.ofMinutes(20).toNanos() / 1000;
