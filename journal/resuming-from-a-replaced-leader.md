@@ -44,3 +44,5 @@ Seed 1101 then paid twice. A client that the old leader did not answer repeated 
 The first fix took the tail to begin at the committed ceiling, and the seed still failed: that ceiling bounds the lost actions, but the tail begins up to a lease below it. On real nodes the same mistake left two of a tail's calls unsent.
 So a loss that another leader's stamp shows now begins a lease earlier. The open effects of the tail's actions now await a person, as those of a repeated request do. That happens only once a peer shows the stamp of a leader that this history never had, so a resume from a follower asks nothing more.
 The coordinator is always such a peer, unless it was resumed too: no leader sends anything before it has answered.
+
+Such a skipped call also kept a later redo from ending, since an amendment waits for its call to run. `andInWhatItDidJustAfterItWasCutOff` showed that before the fix.
