@@ -102,6 +102,7 @@ Later it failed once more, on the order `o1`. 160 runs with random pauses did no
 In the third the agent never touches `o1`, and a clerk's edit is next to its bill. A bill that reads before the edit commits is unexplained. It was listed only if `orders.total` had been wrong by then, and this early only prices had.
 That filter was the fault: it took an unexplained value to be made of its rule's sources. A total of "the catalogue price less 10" was missed in the same way, and there the agent's price did stay in it.
 Now each table's question lists every unexplained write from the time in which that table was wrong, and the filter is gone. `RuleTrapsTest` has both cases. A write can now be in several lists.
+At 12,000 orders each had 5,070 items, and most were the agent's own undone writes. Those are left out now, which also keeps them from naming an order in `NightTest`.
 
 ## Not done
 

@@ -111,6 +111,19 @@ class RuleTrapsTest extends WithRules {
     assertThat(listed("items")).anyMatch(it -> it.contains("bills.pence of a"));
   }
 
+  @Test
+  void butNotOneThatIsUndone_unlessItIsReinstated() throws Exception {
+    run("web", order("a", "jam"));
+    shop.as("clerk", ShopSql.agree("a"));
+    shop.revoke("clerk");
+    shop.revoke("bot");
+    assertThat(listed("items")).noneMatch(it -> it.contains("No rule explains"));
+    assertThat(listed("orders")).noneMatch(it -> it.contains("No rule explains"));
+
+    shop.order(new Control.Reinstate(shop.unpick.author(), "clerk", true));
+    assertThat(listed("orders")).anyMatch(it -> it.contains("orders.total of a"));
+  }
+
   private static Sync later(Sync sync, Duration by) {
     var json = Json.MAPPER.<ObjectNode>valueToTree(sync);
     json.withArray("entries")

@@ -10,6 +10,7 @@ import dev.unpick.model.attach.Exposure;
 import dev.unpick.model.attach.Ruled;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
@@ -115,10 +116,16 @@ public final class UnexplainedWrites {
 
   private void list(Exposure exposure, List<Write> writes) {
     for (Write write : writes) {
-      if (write.committedMicros <= exposure.untilMicros()) {
+      if (write.committedMicros <= exposure.untilMicros() && stands(write)) {
         Question.Key question = exposure.question(parts.service().name());
         parts.questions().add(question, write.action, write.note);
       }
     }
+  }
+
+  /** Most are the revoked agent's own. A repair that brings one back lists it in turn. */
+  private boolean stands(Write write) {
+    Revised stored = parts.history().get(write.action.position());
+    return stored == null || !stored.current().isCancelled();
   }
 }
