@@ -80,3 +80,12 @@ On three real nodes with four writers, the last write was acknowledged 0.5 s aft
 
 - A gone majority serves until it meets a survivor. The runbook says what to do.
 - A group that never lost its majority has one history. So has one whose old replicas came back, and gave way, before any that had writes of their own. The winners take its orders over. The runbook says so.
+
+## The lost time of a choice begins at the fork
+
+A choice is a resume, and a resume dated its loss from the winner's last clock. But the losers had served before that, while the winner did too. On real nodes they refunded a payment in that time.
+The provider had got nothing in the listed times, so a true `holds --others unchanged` refunded it again.
+
+The losers already search for the last action that both sides have, to write out the rest. Its time now goes with the order to resume, and replicas keep it with their doubts until a leader has stored a batch.
+A separate order to the winners was the other way, but they would serve with the short time until it came. On a partition that was long idle before the fork, the time begins earlier than it need.
+`ChosenHistoryTest.theLostTimeHasAllInWhichTheLosersServed` fails without this.

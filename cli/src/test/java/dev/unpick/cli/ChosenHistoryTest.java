@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +101,27 @@ class ChosenHistoryTest extends InProcessCafe {
     }
 
     assertThat(wired).containsExactly(500L);
+  }
+
+  @Test
+  void theLostTimeHasAllInWhichTheLosersServed() throws Exception {
+    down("n1", "n2");
+    resume();
+    Instant served = Instant.now();
+    number();
+    down("n3");
+    up("n1", "n2");
+    number();
+    number();
+    up("n3");
+    choose("n1", "n3");
+
+    var from = Pattern.compile("may have lost what it did from (\\S+Z) to");
+    Matcher lost;
+    do {
+      lost = from.matcher(repeat("decision", "show", "1:history-lost").toString());
+    } while (!lost.find());
+    assertThat(Instant.parse(lost.group(1))).isBefore(served);
   }
 
   @Test

@@ -8,14 +8,23 @@ package dev.unpick.replication;
  * @param rebooted it went on while most voters had no mark, as after a reboot. Snapshots of their
  *     whole disks would look the same, and only a witness outside the group can tell
  * @param blackout none had a mark, so that no clock is known to have run meanwhile
+ * @param chosen an operator kept this history, and dropped another
+ * @param partedMicros until when those two were the same, as the host gave it
  */
-public record Doubts(long forgotten, long rebooted, long blackout) {
+public record Doubts(long forgotten, long rebooted, long blackout, long chosen, long partedMicros) {
   public static final Doubts NONE = new Doubts(0, 0, 0);
 
+  public Doubts(long forgotten, long rebooted, long blackout) {
+    this(forgotten, rebooted, blackout, 0, 0);
+  }
+
   public Doubts and(Doubts other) {
+    Doubts later = other.chosen > chosen ? other : this;
     return new Doubts(
         Math.max(forgotten, other.forgotten),
         Math.max(rebooted, other.rebooted),
-        Math.max(blackout, other.blackout));
+        Math.max(blackout, other.blackout),
+        later.chosen,
+        later.partedMicros);
   }
 }

@@ -132,7 +132,7 @@ public record Fork(Census census, Map<String, LogHistory> histories) {
   }
 
   /** Goes on from the best of the other logs, in a lineage and a term above the losers' too. */
-  public Resumption resumptionWithout(List<String> losers, long nowMillis) {
+  public Resumption resumptionWithout(List<String> losers, long partedMicros, long nowMillis) {
     Resumption order = without(losers).resumption(Math.max(nowMillis, census.latestLineage() + 1));
     return new Resumption(
         order.from(),
@@ -141,7 +141,8 @@ public record Fork(Census census, Map<String, LogHistory> histories) {
         order.last(),
         order.members(),
         order.survivors(),
-        true);
+        true,
+        partedMicros);
   }
 
   /** The nodes whose logs are not blank, the best first. */

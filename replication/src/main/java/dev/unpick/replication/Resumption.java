@@ -12,6 +12,7 @@ import java.util.List;
  * @param members the voters from here on
  * @param survivors the replicas that get this order, the best first
  * @param mayLackEntries whether some may have committed that are not in that log
+ * @param partedMicros until when a history that is dropped was the same as that log's, or 0
  */
 public record Resumption(
     long from,
@@ -20,4 +21,5 @@ public record Resumption(
     Position last,
     List<String> members,
     List<String> survivors,
-    boolean mayLackEntries) {}
+    boolean mayLackEntries,
+    long partedMicros) {}

@@ -160,7 +160,7 @@ public final class Group {
                         ++term,
                         wallClock(),
                         workers);
-                machine.resumed(lineage, wallClock());
+                machine.resumed(lineage, 0, wallClock());
                 machine.checkDeploymentsWith(
                     it -> knownDeployment == null || it == knownDeployment);
                 if (rebooted) {

@@ -19,8 +19,11 @@ public interface Machine {
    * Says when the group last went on from a log that may have been too short, or 0. The host calls
    * it before anything else. The first leader after that may lack work whose outside effects have
    * left.
+   *
+   * @param partedMicros since when another history has run beside this one, if one was dropped, or
+   *     0
    */
-  default void resumed(long lineage, long now) {}
+  default void resumed(long lineage, long partedMicros, long now) {}
 
   /**
    * Says that all of the group's machines have rebooted since its last batch, so that their clocks

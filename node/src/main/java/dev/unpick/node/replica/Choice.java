@@ -12,6 +12,7 @@ public record Choice(List<Integer> groups, List<Dropped> dropped) {
    * The actions of one replica that the chosen history lacks.
    *
    * @param file on that node's machine, with one line of JSON for each
+   * @param sinceMicros the time of the last action that both histories have
    */
-  public record Dropped(String node, int group, long actions, String file) {}
+  public record Dropped(String node, int group, long actions, String file, long sinceMicros) {}
 }

@@ -53,7 +53,8 @@ final class ForkListings {
     } catch (IOException e) {
       throw new UncheckedIOException(node + " cannot write " + file + ": " + e.getMessage(), e);
     }
-    return new Choice.Dropped(node, replica.group(), actions.sum(), file.toString());
+    return new Choice.Dropped(
+        node, replica.group(), actions.sum(), file.toString(), Math.max(1, dropped.lastShared()));
   }
 
   private synchronized LoggedActions actionsOf(RunningReplica replica) {

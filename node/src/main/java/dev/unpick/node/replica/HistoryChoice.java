@@ -72,7 +72,7 @@ final class HistoryChoice {
       // Those go last that keep the others' replicas from giving way by themselves.
       choices.stream()
           .sorted(Comparator.comparing(it -> it.fork.needsChoice()))
-          .forEachOrdered(it -> settle(it.group, it.winner));
+          .forEachOrdered(it -> settle(it.group, it.winner, partedMicros(it.group, dropped)));
     }
     return new Choice(choices.stream().map(Forked::group).toList(), dropped);
   }
@@ -89,12 +89,21 @@ final class HistoryChoice {
         .map(result -> Objects.requireNonNull(result.dropped()));
   }
 
+  /** The losers may have sent outside effects at any time since, also while the winner served. */
+  private static long partedMicros(int group, List<Choice.Dropped> dropped) {
+    return dropped.stream()
+        .filter(it -> it.group() == group)
+        .mapToLong(Choice.Dropped::sinceMicros)
+        .min()
+        .orElse(0);
+  }
+
   private void tell(List<String> some, Order order) {
     var _ = nodes.apply(some, order);
   }
 
   /** The losers give way last, so that an order which is cut short leaves the choice open. */
-  private void settle(int group, String winner) {
+  private void settle(int group, String winner, long partedMicros) {
     Fork fork = survey.apply(group).join();
     long lineage = fork.census().latestLineage();
     // A winner that serves must learn of this loss too: the losers may have run until now.
@@ -102,7 +111,7 @@ final class HistoryChoice {
       tell(fork.holders(), new Order(group, Verb.HALT, lineage));
       fork = survey.apply(group).join();
       List<String> losers = fork.losersTo(winner);
-      Resumption resumption = fork.resumptionWithout(losers, clock.millis());
+      Resumption resumption = fork.resumptionWithout(losers, partedMicros, clock.millis());
       tell(fork.without(losers).survivors(), new Order(group, resumption));
       lineage = resumption.lineage();
     }

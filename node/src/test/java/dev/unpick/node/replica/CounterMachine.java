@@ -48,7 +48,7 @@ final class CounterMachine implements Machine {
   }
 
   @Override
-  public void resumed(long lineage, long now) {
+  public void resumed(long lineage, long partedMicros, long now) {
     onResumed.accept(lineage);
   }
 

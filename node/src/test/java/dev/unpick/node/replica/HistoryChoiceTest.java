@@ -35,7 +35,8 @@ class HistoryChoiceTest {
     return nodes.stream()
         .map(
             node ->
-                new AdminMessages.Result(false, new Choice.Dropped(node, order.group(), 1, "file")))
+                new AdminMessages.Result(
+                    false, new Choice.Dropped(node, order.group(), 1, "file", 1)))
         .toList();
   }
 

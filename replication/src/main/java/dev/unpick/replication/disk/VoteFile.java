@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * int CRC32C of the rest | int version | long term | int length | the vote | long lineage
- * | long forgotten | long rebooted | long blackout | zeros
+ * | long forgotten | long rebooted | long blackout | long chosen | long parted | zeros
  * </pre>
  */
 public final class VoteFile {
@@ -77,7 +77,9 @@ public final class VoteFile {
         .putLong(lineage)
         .putLong(doubts.forgotten())
         .putLong(doubts.rebooted())
-        .putLong(doubts.blackout());
+        .putLong(doubts.blackout())
+        .putLong(doubts.chosen())
+        .putLong(doubts.partedMicros());
     sector.putInt(0, checksum(sector.array()));
     writes.run(
         () -> {
@@ -101,7 +103,13 @@ public final class VoteFile {
     int length = sector.getInt();
     var candidate = new String(bytes, sector.position(), length, UTF_8);
     lineage = sector.position(sector.position() + length).getLong();
-    doubts = new Doubts(sector.getLong(), sector.getLong(), sector.getLong());
+    doubts =
+        new Doubts(
+            sector.getLong(),
+            sector.getLong(),
+            sector.getLong(),
+            sector.getLong(),
+            sector.getLong());
     return new Vote(term, candidate);
   }
 

@@ -39,7 +39,7 @@ import java.util.stream.Stream;
 /** The bytes of a {@link Message}: its group's name, a tag, and its fields in order. */
 final class Wire {
   /** Room for the fields of any message that has no entries, file or lists in it. */
-  private static final int FIXED_BYTES = 48;
+  private static final int FIXED_BYTES = 64;
 
   private static final int MAX_TEXT_CHARS = 255;
   private static final int TEXT_BYTES = 2 + 3 * MAX_TEXT_CHARS;
@@ -186,11 +186,15 @@ final class Wire {
   }
 
   private static ByteBuffer doubts(ByteBuffer out, Doubts doubts) {
-    return out.putLong(doubts.forgotten()).putLong(doubts.rebooted()).putLong(doubts.blackout());
+    return out.putLong(doubts.forgotten())
+        .putLong(doubts.rebooted())
+        .putLong(doubts.blackout())
+        .putLong(doubts.chosen())
+        .putLong(doubts.partedMicros());
   }
 
   private static Doubts doubts(ByteBuffer in) {
-    return new Doubts(in.getLong(), in.getLong(), in.getLong());
+    return new Doubts(in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong());
   }
 
   private static ByteBuffer status(ByteBuffer out, LogStatus status) {

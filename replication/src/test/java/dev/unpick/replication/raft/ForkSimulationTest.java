@@ -171,7 +171,7 @@ class ForkSimulationTest extends SimulatedGroup {
     if (!fork.outranksLosers(winner)) {
       cluster.tell(fork.holders(), RaftGroup::halt);
       fork = cluster.fork();
-      Resumption order = fork.resumptionWithout(losers, network.now());
+      Resumption order = fork.resumptionWithout(losers, 0, network.now());
       cluster.tell(fork.without(losers).survivors(), log -> log.resume(order));
     }
     for (String loser : losers) {

@@ -263,7 +263,7 @@ public final class Coordinator implements Machine {
   }
 
   @Override
-  public void resumed(long lineage, long now) {
+  public void resumed(long lineage, long partedMicros, long now) {
     reportValidator.resumed(lineage);
   }
 

@@ -153,8 +153,8 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
   }
 
   @Override
-  public void resumed(long lineage, long now) {
-    recovery.resumed(lineage, lastRestore, now);
+  public void resumed(long lineage, long partedMicros, long now) {
+    recovery.resumed(lineage, partedMicros, lastRestore, now);
   }
 
   private void doubtUnfinished(HistoryLost loss, long now) {

@@ -138,8 +138,8 @@ public final class Recovery implements HistoryCheck.Listener {
     return !parts.staging().store().records(clock, Quota.page(1)).isEmpty();
   }
 
-  /** Takes when the last resume was. */
-  public void resumed(long resume, LastRestore lastRestore, long now) {
+  /** See {@link dev.unpick.core.Machine#resumed}. */
+  public void resumed(long resume, long partedMicros, LastRestore lastRestore, long now) {
     long restore = lastRestore.lineage();
     boolean isRestored = restore > lineage.get();
     boolean isResumed = resume > lineage.get();
@@ -158,7 +158,12 @@ public final class Recovery implements HistoryCheck.Listener {
     }
     // A clock that was a little ahead has only counted, from where this one would go on.
     parts.clock().skipPast(now + UNSTAMPED_MICROS);
-    raise(isResumed ? tenures.lostInResume(now) : tenures.lostBefore(now), now);
+    HistoryLost lost = isResumed ? tenures.lostInResume(now) : tenures.lostBefore(now);
+    if (partedMicros != 0) {
+      // The last action that both have may have expired, or there may be none.
+      lost = lost.plus(HistoryLost.after(Math.max(partedMicros, Math.max(horizon, birthMicros))));
+    }
+    raise(lost, now);
     // If all have gone back to one time, no peer has heard more.
     if (isResumed || lastRestore.wasUneven()) {
       idleLinkProbe.pingEverybody();

@@ -25,6 +25,7 @@ final class Upgrading implements Machine {
 
   private long lastNow;
   private long lineage;
+  private long partedMicros;
   private @Nullable GossipPeers peers;
   private @Nullable Machine machine;
 
@@ -34,8 +35,9 @@ final class Upgrading implements Machine {
   }
 
   @Override
-  public void resumed(long lineage, long now) {
+  public void resumed(long lineage, long partedMicros, long now) {
     this.lineage = lineage;
+    this.partedMicros = partedMicros;
   }
 
   @Override
@@ -97,7 +99,7 @@ final class Upgrading implements Machine {
     if (machine == null) {
       Machine opened = openAt.apply(lastNow);
       machine = opened;
-      opened.resumed(lineage, lastNow);
+      opened.resumed(lineage, partedMicros, lastNow);
       if (peers != null) {
         opened.gossipWith(peers);
       }
