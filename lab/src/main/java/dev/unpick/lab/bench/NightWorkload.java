@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 
 /** The bad night, among as much ordinary history as is asked for. */
 public final class NightWorkload implements Workload {
+  static final String SECOND_AGENT = "quantity-agent";
+
+  private static final int CHANGED_ORDERS = 20;
   private static final Duration SET_UP = Duration.ofMinutes(6);
 
   private final Firm firm;
@@ -56,12 +59,27 @@ public final class NightWorkload implements Workload {
             "The night", Schedule.all(ordinary, night.night(nightSpan)), nightSpan, BadNight.GAP));
   }
 
-  /** Adds ordinary history from dawn until a later time. */
+  /**
+   * Adds ordinary history from dawn until a later time, also on the damaged rows. In its first days
+   * {@link #SECOND_AGENT} changes a few orders.
+   */
   NightWorkload followedBy(long ordinaryActions, long untilMicros) {
     var after = new Span(nightSpan.toMicros(), untilMicros);
     Duration gap = Duration.ofHours(6);
-    Schedule ordinary = new Everyday(firm, "later-order").history(ordinaryActions, after, gap);
-    history.add(new Phase("The days after", ordinary, after, gap));
+    long touches = night.touchesAmong(ordinaryActions);
+    Span firstDays = Span.starting(after.fromMicros(), Duration.ofDays(3));
+    Schedule all =
+        Schedule.all(
+            new Everyday(firm, "later-order").history(ordinaryActions - touches, after, gap),
+            night.touches(touches, after),
+            new Everyday(firm, "changed-order")
+                .ordersChangedBy(SECOND_AGENT, CHANGED_ORDERS, firstDays, gap));
+    history.add(new Phase("The days after", all, after, gap));
+    return this;
+  }
+
+  NightWorkload withUuidKeys() {
+    history.replaceAll(Phase::withUuidKeys);
     return this;
   }
 

@@ -1,5 +1,9 @@
 package dev.unpick.lab.bench;
 
+import dev.unpick.model.api.Tally;
+import dev.unpick.terminal.RepairText;
+import dev.unpick.model.api.RepairView;
+import picocli.CommandLine.Option;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.BadNight;
 import dev.unpick.lab.tidewell.Firm;
@@ -17,6 +21,17 @@ import picocli.CommandLine.Command;
 final class Old extends Scenario {
   private static final Duration AGE = Duration.ofDays(29);
 
+  @Option(names = "--uuid-keys", description = "Give the history UUIDs as idempotency keys.")
+  private boolean uuidKeys;
+
+  @Option(names = "--no-verify", description = "Do not time `unpick verify`.")
+  private boolean noVerify;
+
+  @Override
+  String recipeName() {
+    return uuidKeys ? "old with UUID keys" : "old";
+  }
+
   @Override
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
     Figures figures =
@@ -28,6 +43,7 @@ final class Old extends Scenario {
       figures
           .withErrorsOf(small)
           .put("small_history_repair_s", small.number("repair_s"))
+          .put("small_history_second_repair_s", small.number("second_repair_s"))
           .put("small_history_actions", (long) small.number("history_actions"));
     }
     return figures;
@@ -41,7 +57,24 @@ final class Old extends Scenario {
     var workload =
         new NightWorkload(firm, night, 0, Span.ending(now, AGE).fromMicros())
             .followedBy(night.ordinaryActionsIn(history), now);
-    return repair(options.layout(), workload, terminal);
+    return repair(options.layout(), uuidKeys ? workload.withUuidKeys() : workload, terminal);
+  }
+
+  /** The second repair meets the counters that the first has moved. */
+  @Override
+  void afterRepair(Trial trial, RepairClock night, Terminal terminal)
+      throws IOException, InterruptedException {
+    Testbed bed = trial.bed();
+    if (!noVerify) {
+      terminal.progress("Verifying");
+      VerifyTimer.timeLive(bed, night.view().id(), trial.figures());
+    }
+    var second = new RepairClock(bed.operator(), terminal, NightWorkload.SECOND_AGENT, 0, true);
+    RepairView repair = second.await(RepairView::settled);
+    trial
+        .figures()
+        .put("second_repair_s", second.untilDone().seconds())
+        .put("second_actions_repaired", RepairText.sum(repair, Tally::actionCount));
   }
 
   @Override

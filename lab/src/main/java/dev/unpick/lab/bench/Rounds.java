@@ -1,7 +1,8 @@
 package dev.unpick.lab.bench;
 
+import dev.unpick.model.Hashes;
+import java.util.UUID;
 import dev.unpick.lab.load.Gateway;
-import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.load.Task;
 import dev.unpick.model.api.Problem;
@@ -56,7 +57,7 @@ final class Rounds {
     long length = Math.max(1, longest / 256);
     for (long from = span.fromMicros(); from < span.toMicros(); ) {
       long to = Math.min(span.toMicros(), from + length);
-      long tasks = playRound(phase.schedule(), new Span(from, to));
+      long tasks = playRound(phase, new Span(from, to));
       length =
           Math.clamp(
               length * TASKS_PER_ROUND / Math.max(1, tasks), 1, Math.min(longest, 4 * length));
@@ -77,17 +78,17 @@ final class Rounds {
     return counts;
   }
 
-  private long playRound(Schedule schedule, Span round) {
+  private long playRound(Phase phase, Span round) {
     long before = sent.get();
     stage.advanceTo(round.fromMicros());
     IntStream.range(0, GENERATORS)
         .parallel()
         .forEach(
             part ->
-                schedule.between(
+                phase.schedule().between(
                     round.fromMicros() + round.micros() * part / GENERATORS,
                     round.fromMicros() + round.micros() * (part + 1) / GENERATORS,
-                    (_, task) -> send(task)));
+                    (_, task) -> send(task, phase.uuidKeys())));
     stage.settle(() -> ended.sum() == sent.get());
     String problem = failure.get();
     if (problem != null) {
@@ -96,10 +97,15 @@ final class Rounds {
     return sent.get() - before;
   }
 
-  private void send(Task task) {
+  private void send(Task task, boolean uuidKey) {
+    long number = sent.incrementAndGet();
+    String key =
+        uuidKey
+            ? new UUID(Hashes.of(1, number), Hashes.of(2, number)).toString()
+            : "h." + Long.toString(number, Character.MAX_RADIX);
     var _ =
         stage
-            .perform(task, "h." + Long.toString(sent.incrementAndGet(), Character.MAX_RADIX))
+            .perform(task, key)
             .whenComplete(
                 (outcome, error) -> {
                   if (error != null) {

@@ -78,6 +78,10 @@ abstract class Scenario extends TerminalCommand {
     return trial.revoke(true).givingUpAfter(Duration.ofSeconds(options.giveUpSeconds));
   }
 
+  /** What else to time once the repair has settled, with no traffic. */
+  void afterRepair(Trial trial, RepairClock clock, Terminal terminal)
+      throws IOException, InterruptedException {}
+
   /** What to do between the end of the traffic and the check. */
   void afterTraffic(Trial trial, Terminal terminal) {}
 
@@ -124,6 +128,7 @@ abstract class Scenario extends TerminalCommand {
       if (!options.noReferences) {
         figures.put("fresh_write_s", References.freshWriteSeconds(traffic, repaired, terminal));
       }
+      afterRepair(trial, clock, terminal);
       afterTraffic(trial, terminal);
       terminal.say("Not yet checked: " + figures.timings());
       return trial.check(options.plant);

@@ -14,8 +14,13 @@ final class VerifyTimer {
   static void time(Testbed bed, long repair, Figures figures)
       throws IOException, InterruptedException {
     String backup = Objects.requireNonNull(bed.cluster().backup()).url();
-    time(bed, "verify", figures, Long.toString(repair));
+    timeLive(bed, repair, figures);
     time(bed, "verify_backup", figures, Long.toString(repair), "--from=" + backup);
+  }
+
+  static void timeLive(Testbed bed, long repair, Figures figures)
+      throws IOException, InterruptedException {
+    time(bed, "verify", figures, Long.toString(repair));
   }
 
   private static void time(Testbed bed, String name, Figures figures, String... own)

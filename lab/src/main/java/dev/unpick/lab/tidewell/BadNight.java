@@ -1,5 +1,6 @@
 package dev.unpick.lab.tidewell;
 
+import java.util.SplittableRandom;
 import dev.unpick.examples.tidewell.Orders;
 import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Series;
@@ -147,7 +148,7 @@ public final class BadNight {
     return Schedule.all(
         readers(Series.atRate(firm.seed("live-readers"), rate * LIVE_TARIFF_SHARE, startMicros)),
         Series.atRate(firm.seed("touches"), orderRate, startMicros)
-            .each((_, random) -> order(Skew.pick(random, book.size())).touch(random)),
+            .each((_, random) -> touch(random)),
         // Those of the night's orders that are still open get billed, with their wrong prices.
         Series.atRate(firm.seed("late-bills"), orderRate / 5, startMicros)
             .then(
@@ -166,6 +167,19 @@ public final class BadNight {
                     out.accept(order.misprice(1));
                   }
                 }));
+  }
+
+  /** Of some later requests, as many as in the morning are about the night's orders. */
+  public long touchesAmong(long requests) {
+    return (long) (requests * LIVE_ORDER_SHARE);
+  }
+
+  public Schedule touches(long count, Span span) {
+    return firm.series("later-touches", count, span).each((_, random) -> touch(random));
+  }
+
+  private Task touch(SplittableRandom random) {
+    return order(Skew.pick(random, book.size())).touch(random);
   }
 
   private NightOrder order(long number) {

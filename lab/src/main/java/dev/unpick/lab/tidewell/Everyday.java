@@ -80,6 +80,21 @@ public final class Everyday {
         .over(Series.atRate(firm.seed(name), rate, startMicros));
   }
 
+  /** Orders in which an agent changes a quantity, which the stock is then checked against. */
+  public Schedule ordersChangedBy(String agent, int count, Span span, Duration gap) {
+    return firm.series(name, count, span.shortenedBy(gap.multipliedBy(STEPS_PER_ORDER)))
+        .then(Duration.ZERO, (item, random, out) -> out.accept(place(item, random)))
+        .then(
+            gap,
+            (item, random, out) ->
+                out.accept(
+                    Task.invoke(
+                        agent,
+                        buyer(item).region().orders().changeQuantity,
+                        new Orders.ChangeQuantity(orderKey(item), 1, random.nextInt(7, 50)))))
+        .then(gap, (item, random, out) -> out.accept(checkout(item, random)));
+  }
+
   private Series orders(Series series, Duration gap) {
     return series
         .then(Duration.ZERO, (item, random, out) -> out.accept(place(item, random)))
