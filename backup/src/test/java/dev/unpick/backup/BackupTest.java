@@ -61,6 +61,19 @@ class BackupTest {
   @ValueSource(ints = {1, 2})
   void whateverItListsRestoresExactly_throughElectionsOutagesAndPruning(int seed)
       throws IOException {
+    takeRandomSteps(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void alsoWhileSlicesClose(int seed) throws IOException {
+    cluster.pass(Duration.ofDays(1));
+    cluster.slice = Duration.ofHours(3);
+
+    takeRandomSteps(seed);
+  }
+
+  private void takeRandomSteps(int seed) throws IOException {
     var random = new Random(seed);
     var chance = new Random(seed);
     for (int step = 1; step <= 300; step++) {

@@ -1,5 +1,6 @@
 package dev.unpick.backup;
 
+import dev.unpick.model.store.Slicing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.backup.objects.ObjectStore;
@@ -41,6 +42,11 @@ final class FakeCluster implements AutoCloseable {
 
   /** By node, how many of the last groups its cluster file lacks. */
   final int[] unknown = new int[NODES.size()];
+
+  Duration retention = Duration.ofDays(1);
+
+  /** Each slice is closed once the next has ended. None is while this is zero. */
+  Duration slice = Duration.ZERO;
 
   long lineage;
   long now = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
@@ -219,7 +225,7 @@ final class FakeCluster implements AutoCloseable {
       leader = new Leader(node);
     }
 
-    /** Commits a record that does not compress, and returns its time. History lasts for a day. */
+    /** Commits a record that does not compress, and returns its time. */
     long write(int bytes) {
       now += 1000;
       CommitTime time = last.time().next(clock, now + ahead[leader.node]);
@@ -227,11 +233,13 @@ final class FakeCluster implements AutoCloseable {
       random.nextBytes(record);
       var put = new Batch.Put(Spaces.ROWS, new byte[] {record[0]}, Arrays.copyOf(record, 8));
       var append = new Batch.Append(time.micros(), record, new long[] {42, 1});
-      long expiry = now - TimeUnit.DAYS.toMicros(1);
+      long expiry = now - TimeUnit.MICROSECONDS.convert(retention);
+      long sliceMicros = TimeUnit.MICROSECONDS.convert(slice);
+      var slicing = new Slicing(sliceMicros, now - sliceMicros);
       Batch batch =
           time.stamp(
               new Batch(
-                  log.size() + 1, last.batch(), List.of(put), List.of(), List.of(append), expiry));
+                  log.size() + 1, last.batch(), List.of(put), List.of(), List.of(append), expiry, slicing));
       log.add(batch);
       stores.forEach(store -> store.apply(batch));
       last = new LedGroup.Point(log.size(), batch.id(), time);

@@ -37,8 +37,9 @@ record Manifest(long logIndex, long lastBatch, HistoryState history, List<Checkp
   static Manifest read(Path path) {
     try (var file = FrameReader.sequential(path)) {
       Decoder in = file.footer(Frames.Kind.MANIFEST);
+      boolean sliced = file.version() > 1;
       var manifest =
-          new Manifest(in.number(), in.number(), HistoryState.read(in), new ArrayList<>());
+          new Manifest(in.number(), in.number(), HistoryState.read(in, sliced), new ArrayList<>());
       while (in.hasMore()) {
         String name = in.text();
         // A manifest can come from another machine, and its names are resolved against folders.

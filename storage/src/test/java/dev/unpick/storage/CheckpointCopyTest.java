@@ -35,7 +35,16 @@ class CheckpointCopyTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aCopyOnTheFollowersOwnHistoryAnswersAsTheLeaderDoes(long seed) {
-    var work = new RandomWork(seed);
+    fallBehindTwice(new RandomWork(seed), seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void alsoWhileSlicesClose(long seed) {
+    fallBehindTwice(RandomWork.sliced(seed), seed);
+  }
+
+  private void fallBehindTwice(RandomWork work, long seed) {
     var random = new SplittableRandom(seed);
     Path follower = root.resolve("follower");
     long index = 0;

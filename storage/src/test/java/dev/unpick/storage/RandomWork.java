@@ -1,5 +1,7 @@
 package dev.unpick.storage;
 
+import dev.unpick.model.store.Slicing;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.Quota;
@@ -28,10 +30,18 @@ final class RandomWork {
   private final List<Batch> log = new ArrayList<>();
   private final List<Batch.Append> records = new ArrayList<>();
   private long clock = FIRST_CLOCK;
+  private boolean sliced;
 
   RandomWork(long seed) {
     writes = new SplittableRandom(seed);
     reads = writes.split();
+  }
+
+  /** Slices end every few batches, change their length, and close. Each record has a key. */
+  static RandomWork sliced(long seed) {
+    var work = new RandomWork(seed);
+    work.sliced = true;
+    return work;
   }
 
   /** The batch at a log index, from 1 up. It depends on the seed alone. */
@@ -76,6 +86,9 @@ final class RandomWork {
         for (int pair = 0; pair < record.postings().length; pair += 2) {
           long term = record.postings()[pair];
           long mask = record.postings()[pair + 1];
+          if (term < 0 && expected.next(term, mask, -1) == Store.NONE) {
+            continue; // A key that has ended may stay until its slice is closed.
+          }
           assertThat(actual.next(term, mask, record.clock() - 1)).isEqualTo(record.clock());
           assertThat(actual.previous(term, mask, record.clock() + 1)).isEqualTo(record.clock());
         }
@@ -141,7 +154,12 @@ final class RandomWork {
     records.addAll(appends);
     long expireBefore =
         writes.nextInt(60) == 0 ? writes.nextLong(FIRST_CLOCK - 1, FIRST_CLOCK / 2 + clock / 2) : 0;
-    return new Batch(id, id - 1, puts, clears, appends, expireBefore);
+    Slicing slicing = Slicing.UNCHANGED;
+    if (sliced && (id == 1 || writes.nextInt(4) == 0)) {
+      long closeBefore = Math.max(0, clock - writes.nextLong(1 << 17));
+      slicing = new Slicing(1L << writes.nextInt(14, 19), closeBefore);
+    }
+    return new Batch(id, id - 1, puts, clears, appends, expireBefore, slicing);
   }
 
   private int size() {
@@ -159,6 +177,11 @@ final class RandomWork {
     for (int pair = 0; pair < postings.length; pair += 2) {
       postings[pair] = term(writes, pair / 2);
       postings[pair + 1] = mask(writes);
+    }
+    if (sliced) {
+      postings = Arrays.copyOf(postings, postings.length + 2);
+      postings[postings.length - 2] = -clock;
+      postings[postings.length - 1] = 1 | Store.SHORT_LIVED;
     }
     return new Batch.Append(clock, bytes(), postings);
   }
@@ -189,9 +212,9 @@ final class RandomWork {
   }
 
   /** A few common masks, a rare bit, and more distinct ones than a run's table of masks holds. */
-  private static long mask(SplittableRandom random) {
+  private long mask(SplittableRandom random) {
     return switch (random.nextInt(400) == 0 ? -1 : random.nextInt(8)) {
-      case -1 -> Long.MIN_VALUE;
+      case -1 -> sliced ? 1L << 62 : Long.MIN_VALUE;
       case 0 -> random.nextLong(1, 1 << 16) << 8;
       default -> 1L << random.nextInt(3);
     };

@@ -1,5 +1,10 @@
 package dev.unpick.testkit;
 
+import dev.unpick.core.history.Terms;
+import dev.unpick.model.store.Store;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Caller;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -116,6 +121,28 @@ final class PostingsTest {
 
     assertThat(unpick.decisions()).isEmpty();
     assertThat(unpick.get(balance, "ann")).isZero();
+  }
+
+  @Test
+  void itsKeyStaysInTheIndex_whenAClientsHasLeft() {
+    unpick.as("ann").call(charge, new Entry("ann", 99));
+    String input = Json.write(new Entry("ann", 1));
+    var own = new Command.Invoke(Caller.of("ann"), "own", "post", input, List.of());
+    unpick.send("ledger", "ann", own, Reply.Done.class);
+    Store ledger = unpick.cluster().partitionOf("ledger", "ann").store();
+
+    var found = new ArrayList<Boolean>();
+    for (int hours : List.of(23, 2)) {
+      unpick.advance(Duration.ofHours(hours));
+      unpick.as("bob").call(post, new Entry("ann", 1));
+      for (Action action : new Archive(ledger).actions(0, 2)) {
+        var request = (Origin.Request) action.origin();
+        long term = Terms.idempotency(request.principal(), request.idempotencyKey());
+        found.add(ledger.next(term, Terms.PRESENT, 0) != Store.NONE);
+      }
+    }
+
+    assertThat(found).containsExactly(true, true, true, false);
   }
 
   @Test

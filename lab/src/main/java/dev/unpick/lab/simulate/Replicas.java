@@ -56,8 +56,7 @@ final class Replicas {
     stores
         .get(partition - 1)
         .apply(new Batch(batch.id(), batch.follows(), kept, List.of(), batch.records(), 0));
-    return new Batch(
-        batch.id(), batch.follows(), all, batch.clears(), batch.records(), batch.expireBefore());
+    return batch.withPuts(all);
   }
 
   private static boolean isKept(Batch.Put put) {

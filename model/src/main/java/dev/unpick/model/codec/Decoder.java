@@ -34,12 +34,18 @@ public final class Decoder {
   }
 
   public Decoder expectFormat(String what, int format) {
-    long found = number();
-    if (found != format) {
-      throw new IllegalArgumentException(
-          "This %s has format %d, and this release reads format %d".formatted(what, found, format));
-    }
+    var _ = format(what, format, format);
     return this;
+  }
+
+  /** Reads a format number, and refuses one that this release does not know. */
+  public int format(String what, int earliest, int latest) {
+    long found = number();
+    if (found < earliest || found > latest) {
+      throw new IllegalArgumentException(
+          "This %s has format %d, and this release reads format %d".formatted(what, found, latest));
+    }
+    return (int) found;
   }
 
   public boolean hasMore() {

@@ -18,7 +18,23 @@ public record Batch(
     List<Put> puts,
     List<Clear> clears,
     List<Append> records,
-    long expireBefore) {
+    long expireBefore,
+    Slicing slicing) {
+
+  /** One that leaves the slicing as it is. */
+  public Batch(
+      long id,
+      long follows,
+      List<Put> puts,
+      List<Clear> clears,
+      List<Append> records,
+      long expireBefore) {
+    this(id, follows, puts, clears, records, expireBefore, Slicing.UNCHANGED);
+  }
+
+  public Batch withPuts(List<Put> others) {
+    return new Batch(id, follows, others, clears, records, expireBefore, slicing);
+  }
 
   /** Sets a key, or deletes it if the value is null. A space is any number from 0 up. */
   public record Put(int space, byte[] key, byte @Nullable [] value) {}

@@ -49,7 +49,6 @@ public record CommitTime(long origin, long micros) {
     puts.addAll(batch.puts());
     puts.add(
         new Batch.Put(Spaces.BACKUP, KEY, new Encoder().number(origin).number(micros).toBytes()));
-    return new Batch(
-        batch.id(), batch.follows(), puts, batch.clears(), batch.records(), batch.expireBefore());
+    return batch.withPuts(puts);
   }
 }

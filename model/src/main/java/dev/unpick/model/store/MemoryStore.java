@@ -17,6 +17,7 @@ public final class MemoryStore implements Store {
   private final Map<Long, TreeMap<Long, Long>> postings = new HashMap<>();
   private long lastBatch;
   private long recordCount;
+  private Slicing slicing = Slicing.FIRST;
 
   @Override
   public long lastBatch() {
@@ -45,6 +46,7 @@ public final class MemoryStore implements Store {
             .put(append.clock(), append.postings()[i + 1]);
       }
     }
+    slicing = slicing.then(batch.slicing());
     records.headMap(batch.expireBefore()).clear();
     return true;
   }
@@ -106,7 +108,9 @@ public final class MemoryStore implements Store {
 
   private long first(Map<Long, Long> list, long mask) {
     for (var posting : list.entrySet()) {
-      if ((posting.getValue() & mask) != 0 && records.containsKey(posting.getKey())) {
+      boolean dropped =
+          (posting.getValue() & SHORT_LIVED) != 0 && posting.getKey() < slicing.closeBefore();
+      if ((posting.getValue() & mask) != 0 && !dropped && records.containsKey(posting.getKey())) {
         return posting.getKey();
       }
     }

@@ -9,11 +9,14 @@ import java.util.function.Consumer;
  * an inverted index. One thread owns a store. Nobody modifies an array after passing or getting it.
  *
  * <p>The index is a hint. It may return a record that was not posted under the term or the mask, so
- * callers check each hit against its record. It never omits a posting.
+ * callers check each hit against its record. It never omits a posting that is still needed.
  */
 public interface Store extends StoreReader {
   /** What {@link #next} and {@link #previous} return when there is no posting. */
   long NONE = -1;
+
+  /** A posting with this bit in its mask may be dropped early: see {@link Slicing}. */
+  long SHORT_LIVED = Long.MIN_VALUE;
 
   /**
    * Applies a committed batch: its puts, then its clears, then its records and its expiry.

@@ -35,6 +35,7 @@ public final class FrameReader implements AutoCloseable {
   private final Path path;
   private final ReadOnlyFile file;
   private final long size;
+  private long version;
   private final byte[] window;
   private final Predicate<Path> whenCold;
   private long windowOffset;
@@ -84,14 +85,19 @@ public final class FrameReader implements AutoCloseable {
     if ((int) tagAndVersion != kind.tag) {
       throw new CorruptStoreException(path, "it is not a file of kind " + kind);
     }
-    long version = tagAndVersion >>> Integer.SIZE;
-    if (version != Frames.FORMAT_VERSION) {
+    version = tagAndVersion >>> Integer.SIZE;
+    if (version < 1 || version > kind.version) {
       throw new StoreException(
-          "%s has format version %d, and this release reads only version %d"
-              .formatted(path, version, Frames.FORMAT_VERSION),
+          "%s has format version %d, and this release reads only up to version %d"
+              .formatted(path, version, kind.version),
           null);
     }
     return frame(footer);
+  }
+
+  /** The file's format, once its footer has been read. */
+  public long version() {
+    return version;
   }
 
   /** A frame's payload, valid until the next read. */

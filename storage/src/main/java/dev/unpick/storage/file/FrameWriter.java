@@ -41,7 +41,7 @@ public final class FrameWriter implements AutoCloseable {
     var trailer = new Encoder();
     trailer.fixed(last.append(footer), Long.BYTES);
     trailer.fixed(kind.tag, Integer.BYTES);
-    trailer.fixed(Frames.FORMAT_VERSION, Integer.BYTES);
+    trailer.fixed(kind.version, Integer.BYTES);
     last.append(trailer);
     last.flush();
     syncPast(MAX_UNSYNCED_BYTES / 2);

@@ -16,20 +16,23 @@ import java.util.zip.CRC32C;
 public final class Frames {
   public static final int CHECKSUM_BYTES = Integer.BYTES;
 
-  static final int FORMAT_VERSION = 1;
   static final int TRAILER_PAYLOAD = 16;
 
   private static final int LENGTH_BITS = 28;
 
   /** What a file holds. The tag is stored. */
   public enum Kind {
-    MANIFEST(0x464D5055),
-    SEGMENT(0x47535055),
-    INDEX_RUN(0x58495055);
+    MANIFEST(0x464D5055, 2),
+    SEGMENT(0x47535055, 1),
+    INDEX_RUN(0x58495055, 1);
 
     final int tag;
 
-    Kind(int tag) {
+    /** The latest format, which is the one that is written. */
+    final int version;
+
+    Kind(int tag, int version) {
+      this.version = version;
       this.tag = tag;
     }
   }

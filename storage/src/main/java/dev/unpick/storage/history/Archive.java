@@ -1,5 +1,6 @@
 package dev.unpick.storage.history;
 
+import dev.unpick.model.store.Slicing;
 import dev.unpick.storage.file.Background;
 import dev.unpick.storage.file.Folders;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ final class Archive {
             MergePolicy.SEGMENTS,
             background.lane("join", MergePolicy.SEGMENTS.threads()),
             inputs -> new Segment(folder, Segment.merge(folder, inputs)),
+            inputs -> new Segment(folder, SegmentCloser.close(folder, inputs)),
             () -> {});
     runs =
         new FileSet<>(
@@ -58,6 +60,7 @@ final class Archive {
             MergePolicy.RUNS,
             background.lane("merge", MergePolicy.RUNS.threads()),
             inputs -> new IndexRun(folder, IndexRun.merge(folder, inputs, expireBefore)),
+            inputs -> new IndexRun(folder, IndexRun.close(folder, inputs, expireBefore)),
             this::loadFilters);
     if (!segments.files().isEmpty()) {
       sealing.run(() -> sealer.resume(segments.files().getLast()));
@@ -75,36 +78,37 @@ final class Archive {
   }
 
   /** Completes once the shelves hold all that the buffer does. */
-  CompletableFuture<?> seal(HistoryBuffer buffer, long expiry) {
+  CompletableFuture<?> seal(HistoryBuffer buffer, Slice slice, long expiry, Slicing slicing) {
     List<RecordBlock> blocks = buffer.freeze();
     return sealing.start(
         () -> {
           long first = buffer.firstClock();
           long last = buffer.lastClock();
-          segments.add(new Segment(folder, sealer.seal(blocks, last, segments.files())));
-          Part run = RunWriter.write(folder, buffer.postings.cursors(), first, last, 0);
+          segments.add(new Segment(folder, sealer.seal(blocks, last, slice, segments.files())));
+          Part run = RunWriter.write(folder, buffer.postings.cursors(), first, last, slice, 0);
           runs.add(new IndexRun(folder, run));
-          expire(expiry);
+          age(expiry, slicing);
           loadFilters();
         });
   }
 
   CompletableFuture<HistoryState> linkInto(
-      Path checkpoint, long recordCount, long lastClock, long expiry) {
+      Path checkpoint, long recordCount, long lastClock, long expiry, Slicing slicing) {
     return sealing.supply(
         () -> {
-          expire(expiry);
+          age(expiry, slicing);
           return new HistoryState(
               recordCount,
               lastClock,
               expiry,
+              slicing,
               segments.linkInto(checkpoint),
               runs.linkInto(checkpoint));
         });
   }
 
-  void settle() {
-    Background.await(sealing.start(() -> {}));
+  void settle(long expiry, Slicing slicing) {
+    Background.await(sealing.start(() -> age(expiry, slicing)));
     segments.settle();
     runs.settle();
     deleteRetired();
@@ -127,10 +131,13 @@ final class Archive {
     lookups.close();
   }
 
-  private void expire(long expiry) {
+  /** On the sealing thread, once the files have every record that came before this was said. */
+  private void age(long expiry, Slicing slicing) {
     expireBefore = expiry;
     segments.expire(expiry);
     runs.expire(expiry);
+    segments.closeBefore(slicing.closeBefore());
+    runs.closeBefore(slicing.closeBefore());
   }
 
   private void loadFilters() {

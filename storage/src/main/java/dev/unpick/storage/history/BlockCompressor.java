@@ -6,14 +6,15 @@ import dev.unpick.storage.file.Encoder;
 
 /** Compresses blocks of records with one dictionary, for one thread. */
 final class BlockCompressor implements AutoCloseable {
-  static final int LEVEL = -1;
+  /** Every replica pays for this as it applies a write, and the result lasts for two days. */
+  static final int OPEN_LEVEL = -1;
 
   private final ZstdCompressCtx zstd = new ZstdCompressCtx();
   private final Encoder stored = new Encoder();
   private byte[] compressed = {};
 
-  BlockCompressor(byte[] dictionary) {
-    zstd.setLevel(LEVEL).setMagicless(true).setDictID(false).setContentSize(false);
+  BlockCompressor(byte[] dictionary, int level) {
+    zstd.setLevel(level).setMagicless(true).setDictID(false).setContentSize(false);
     zstd.loadDict(dictionary);
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.storage.history;
 
+import dev.unpick.model.store.Slicing;
 import dev.unpick.storage.error.CorruptStoreException;
 import dev.unpick.storage.file.Folders;
 import java.nio.file.Path;
@@ -33,11 +34,15 @@ public final class Graft {
    * later.
    */
   public static HistoryState usable(HistoryState own, HistoryState longer) {
+    long closeBefore = longer.slicing().closeBefore();
     HistoryState start =
         partial(
             own.expireBefore(),
             through(own.segments(), longer.lastClock()),
-            through(own.runs(), longer.lastClock()));
+            // A run that is closed early would lack postings that the other still answers with.
+            through(own.runs(), longer.lastClock()).stream()
+                .takeWhile(it -> !it.slice().closed() || it.slice().end() <= closeBefore)
+                .toList());
     long joint = start.lastClock();
     return own.expireBefore() <= longer.expireBefore()
             && longer.segments().stream()
@@ -71,13 +76,7 @@ public final class Graft {
         checkJoint.accept(part);
         kept = replace(folder, part, new Segment(folder, part).after(folder, end(segments)));
       }
-      segments.add(
-          new Part(
-              kept.name(),
-              kept.bytes(),
-              kept.firstClock(),
-              kept.lastClock(),
-              part.family() + shift));
+      segments.add(kept.inFamily(part.family() + shift));
     }
     long joint = end(runs);
     for (Part part : after(longer.runs(), joint)) {
@@ -87,16 +86,43 @@ public final class Graft {
               ? part
               : replace(folder, part, IndexRun.after(folder, part, joint)));
     }
-    return new HistoryState(
-        longer.recordCount(), longer.lastClock(), longer.expireBefore(), segments, runs);
+    return longer.with(segments, runs);
   }
 
   /**
    * As {@link #join}, where the folder holds the longer history and the own one is out of reach.
-   * The caller has compared them at the joint.
+   * The caller has compared them at the joint. Each slice that only the longer one has closed takes
+   * the place of its pieces.
    */
   public HistoryState joinUnseen() {
+    takeClosed(segments, longer.segments());
+    takeClosed(runs, longer.runs());
     return join(_ -> {}, _ -> {});
+  }
+
+  private static void takeClosed(List<Part> own, List<Part> theirs) {
+    for (int from = 0; from < theirs.size(); ) {
+      long end = theirs.get(from).slice().end();
+      List<Part> slice = theirs.stream().skip(from).takeWhile(it -> it.slice().end() == end).toList();
+      from += slice.size();
+      long first = slice.getFirst().firstClock();
+      long last = slice.getLast().lastClock();
+      List<Part> pieces =
+          own.stream().filter(it -> it.lastClock() >= first && it.firstClock() <= last).toList();
+      // Bounds differ in the slice in which the replicas were upgraded.
+      if (areClosed(slice)
+          && !areClosed(pieces)
+          && pieces.getFirst().firstClock() >= first
+          && pieces.getLast().lastClock() <= last) {
+        int index = own.indexOf(pieces.getFirst());
+        own.subList(index, index + pieces.size()).clear();
+        own.addAll(index, slice);
+      }
+    }
+  }
+
+  private static boolean areClosed(List<Part> parts) {
+    return parts.stream().allMatch(part -> part.slice().closed());
   }
 
   /** A record of a history whose files are in a folder. */
@@ -113,7 +139,7 @@ public final class Graft {
   }
 
   private static HistoryState partial(long expireBefore, List<Part> segments, List<Part> runs) {
-    return new HistoryState(0, end(segments), expireBefore, segments, runs);
+    return new HistoryState(0, end(segments), expireBefore, Slicing.FIRST, segments, runs);
   }
 
   private static long end(List<Part> parts) {

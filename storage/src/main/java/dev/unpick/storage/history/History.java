@@ -1,5 +1,7 @@
 package dev.unpick.storage.history;
 
+import java.util.stream.Stream;
+import dev.unpick.model.store.Slicing;
 import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
@@ -47,6 +49,10 @@ public final class History implements AutoCloseable {
   private long recordCount;
   private long lastClock;
   private volatile long expireBefore;
+  private Slicing slicing;
+
+  /** That of the last record, and so of all in the newest buffer. */
+  private Slice slice;
 
   /** The files have every record below this, so reading one of those takes no lock. */
   private volatile long bufferedFrom;
@@ -60,6 +66,8 @@ public final class History implements AutoCloseable {
     recordCount = state.recordCount();
     lastClock = state.lastClock();
     expireBefore = state.expireBefore();
+    slicing = state.slicing();
+    slice = state.lastSlice();
   }
 
   /** Refuses records that {@link #append} could not take. */
@@ -119,14 +127,24 @@ public final class History implements AutoCloseable {
   }
 
   /** The caller holds the gate. */
-  public void append(List<Batch.Append> records, long expiry) {
-    HistoryBuffer buffer = buffers.getLast();
-    for (Batch.Append record : records) {
-      buffer.append(record);
+  public void append(Batch batch) {
+    Slicing next = slicing.then(batch.slicing());
+    // Once slices are to be shorter, the present one takes no more than that.
+    long end = Math.min(slice.end(), next.endOfSlice(lastClock));
+    for (Batch.Append record : batch.records()) {
+      if (record.clock() >= end) {
+        if (!buffers.getLast().isEmpty()) {
+          replaceBuffer(takeSpare());
+        }
+        end = next.endOfSlice(record.clock());
+        slice = new Slice(end, false);
+      }
+      buffers.getLast().append(record);
       lastClock = record.clock();
     }
-    recordCount += records.size();
-    expireBefore = Math.max(expireBefore, expiry);
+    recordCount += batch.records().size();
+    expireBefore = Math.max(expireBefore, batch.expireBefore());
+    slicing = next;
   }
 
   public long recordCount() {
@@ -219,6 +237,13 @@ public final class History implements AutoCloseable {
     return found < expireBefore ? Store.NONE : found;
   }
 
+  /** For any thread. */
+  public List<Part> files() {
+    return Stream.concat(archive.segments.files().stream(), archive.runs.files().stream())
+        .map(file -> file.part)
+        .toList();
+  }
+
   public boolean isIndexCold() {
     return archive.coldReads.areRecent();
   }
@@ -275,17 +300,17 @@ public final class History implements AutoCloseable {
   public CompletableFuture<HistoryState> linkInto(Path checkpoint) {
     freeze();
     archive.deleteRetired();
-    return archive.linkInto(checkpoint, recordCount, lastClock, expireBefore);
+    return archive.linkInto(checkpoint, recordCount, lastClock, expireBefore, slicing);
   }
 
   public long expireBefore() {
     return expireBefore;
   }
 
-  /** Waits until everything is in files, and those are merged. */
+  /** Waits until everything is in files, and those are merged and closed. */
   public void settle() {
     freeze();
-    archive.settle();
+    archive.settle(expireBefore, slicing);
     makeRoom();
   }
 
@@ -297,13 +322,20 @@ public final class History implements AutoCloseable {
 
   private void freeze() {
     if (!buffers.getLast().isEmpty()) {
-      HistoryBuffer fresh = spare == null ? new HistoryBuffer() : spare.emptied();
-      gate.change(
-          () -> {
-            seals.add(archive.seal(buffers.getLast(), expireBefore));
-            buffers.add(fresh);
-          });
-      spare = null;
+      HistoryBuffer fresh = takeSpare();
+      gate.change(() -> replaceBuffer(fresh));
     }
+  }
+
+  private HistoryBuffer takeSpare() {
+    HistoryBuffer fresh = spare == null ? new HistoryBuffer() : spare.emptied();
+    spare = null;
+    return fresh;
+  }
+
+  /** The caller holds the gate. */
+  private void replaceBuffer(HistoryBuffer fresh) {
+    seals.add(archive.seal(buffers.getLast(), slice, expireBefore, slicing));
+    buffers.add(fresh);
   }
 }

@@ -26,6 +26,18 @@ record RecordBlock(long firstClock, byte[] bytes, int length) {
     return null;
   }
 
+  RecordBlock followedBy(RecordBlock next) {
+    long last = firstClock;
+    for (var in = new Decoder(bytes, 0, length); in.hasMore(); in.skipSized()) {
+      last += in.number();
+    }
+    var both = new Encoder();
+    both.raw(bytes, 0, length);
+    both.number(next.firstClock - last);
+    both.raw(next.bytes, 1, next.length - 1); // It begins with a difference of 0.
+    return new RecordBlock(firstClock, both.array(), both.size());
+  }
+
   /** The records above a clock value, or null if there are none. */
   @Nullable RecordBlock after(long afterClock) {
     var in = new Decoder(bytes, 0, length);

@@ -40,14 +40,14 @@ final class RunWriter {
 
   /** Writes the postings at or above {@code expireBefore}. The terms are walked more than once. */
   static Part write(
-      Path folder, Supplier<TermCursor> terms, long firstClock, long lastClock, long expireBefore) {
+      Path folder, Supplier<TermCursor> terms, long firstClock, long lastClock, Slice slice, long expireBefore) {
     Path draft = folder.resolve(Folders.uniqueName(".index"));
     RunLayout layout = estimate(terms.get(), firstClock, expireBefore);
     while (true) {
       try (var file = new FrameWriter(draft)) {
         long bytes = new RunWriter(file, layout).fill(terms.get(), firstClock, expireBefore);
         if (bytes > 0) {
-          return new Part(SummedNames.seal(draft), bytes, firstClock, lastClock, 0);
+          return new Part(SummedNames.seal(draft), bytes, firstClock, lastClock, 0, slice);
         }
       }
       layout = new RunLayout(layout.homePages() * 5 / 4 + 1, layout.filterWords());

@@ -1,5 +1,7 @@
 package dev.unpick.storage.history;
 
+import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import dev.unpick.storage.file.Decoder;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +31,22 @@ final class Segment extends HistoryFile {
         }
       }
       Part last = inputs.getLast().part;
-      return writer.finish(last.lastClock(), dictionary, last.family());
+      return writer.finish(last.lastClock(), dictionary, last.family(), last.slice());
+    }
+  }
+
+  /** Reads only the blocks that are wanted. */
+  void visitBlocks(BooleanSupplier wantsNext, Consumer<RecordBlock> visitor) {
+    try (var reader = new SegmentReader(readThrough())) {
+      reader.visitBlocks(
+          reader.root,
+          0,
+          (firstClock, pointer) -> {
+            if (wantsNext.getAsBoolean()) {
+              visitor.accept(reader.block(firstClock, pointer));
+            }
+            return true;
+          });
     }
   }
 
@@ -45,7 +62,7 @@ final class Segment extends HistoryFile {
    */
   Part after(Path folder, long clock) {
     try (var whole = new SegmentReader(readThrough());
-        var compressor = new BlockCompressor(whole.dictionary);
+        var compressor = new BlockCompressor(whole.dictionary, BlockCompressor.OPEN_LEVEL);
         var writer = new SegmentWriter(folder)) {
 
       whole.visitBlocks(
@@ -63,7 +80,7 @@ final class Segment extends HistoryFile {
             }
             return true;
           });
-      return writer.finish(part.lastClock(), whole.dictionary, part.family());
+      return writer.finish(part.lastClock(), whole.dictionary, part.family(), part.slice());
     }
   }
 }

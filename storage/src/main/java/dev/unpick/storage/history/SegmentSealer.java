@@ -1,25 +1,20 @@
 package dev.unpick.storage.history;
 
-import com.github.luben.zstd.ZstdDictTrainer;
-import com.github.luben.zstd.ZstdException;
 import dev.unpick.storage.file.Background;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compresses buffered records into segments. Blocks are small, so a dictionary holds what records
- * have in common. It is trained again each time the history has grown fourfold, and then at fixed
+ * Compresses buffered records into segments. A dictionary has pieces of records in it, so each slice
+ * trains its own. That is done again each time the history has grown fourfold, and then at fixed
  * steps, since a service's first records are seldom typical.
  */
 final class SegmentSealer {
 
-  private static final int DICTIONARY_BYTES = 16 << 10;
-  private static final int MIN_SAMPLE_BYTES = 4 * DICTIONARY_BYTES;
-  private static final int MAX_SAMPLE_BYTES = 16 * DICTIONARY_BYTES;
+  private static final int MAX_SAMPLE_BYTES = 16 * Dictionaries.BYTES;
   private static final long MIN_FAMILY_BYTES = 1 << 20;
   private static final long MAX_FAMILY_BYTES = 1 << 30;
 
@@ -27,6 +22,7 @@ final class SegmentSealer {
   private final Background.Lane trainer;
   private byte[] dictionary = {};
   private long family;
+  private Slice slice = Slice.NONE;
   private @Nullable CompletableFuture<byte[]> training;
 
   SegmentSealer(Path folder, Background.Lane trainer) {
@@ -39,15 +35,22 @@ final class SegmentSealer {
     try (var reader = new SegmentReader(newest.readThrough())) {
       dictionary = reader.dictionary;
       family = newest.part.family();
+      slice = newest.part.slice();
     }
   }
 
-  Part seal(List<RecordBlock> blocks, long lastClock, List<Segment> earlier) {
+  Part seal(List<RecordBlock> blocks, long lastClock, Slice ofBlocks, List<Segment> earlier) {
+    if (!ofBlocks.equals(slice)) {
+      slice = ofBlocks;
+      dictionary = new byte[0];
+      training = null;
+      family++;
+    }
     renewDictionary(blocks, earlier);
-    try (var compressor = new BlockCompressor(dictionary);
+    try (var compressor = new BlockCompressor(dictionary, BlockCompressor.OPEN_LEVEL);
         var writer = new SegmentWriter(folder)) {
       blocks.forEach(block -> compressor.add(block, writer));
-      return writer.finish(lastClock, dictionary, family);
+      return writer.finish(lastClock, dictionary, family, slice);
     }
   }
 
@@ -69,7 +72,7 @@ final class SegmentSealer {
     if (training == null) {
       if (dictionary.length == 0 || isFamilyComplete(earlier)) {
         List<byte[]> sample = sample(blocks);
-        training = sample.isEmpty() ? null : trainer.supply(() -> train(sample));
+        training = sample.isEmpty() ? null : trainer.supply(() -> Dictionaries.train(sample, BlockCompressor.OPEN_LEVEL));
       }
     } else if (training.isDone()) {
       byte[] trained = Background.await(training);
@@ -84,20 +87,9 @@ final class SegmentSealer {
   private static List<byte[]> sample(List<RecordBlock> blocks) {
     long bytes = blocks.stream().mapToLong(RecordBlock::length).sum();
     long stride = Math.ceilDiv(bytes, MAX_SAMPLE_BYTES);
-    return IntStream.range(0, bytes < MIN_SAMPLE_BYTES ? 0 : blocks.size())
+    return IntStream.range(0, bytes < Dictionaries.MIN_SAMPLE_BYTES ? 0 : blocks.size())
         .filter(index -> index % stride == 0)
-        .mapToObj(index -> Arrays.copyOf(blocks.get(index).bytes(), blocks.get(index).length()))
+        .mapToObj(index -> Dictionaries.sampleOf(blocks.get(index)))
         .toList();
-  }
-
-  private static byte[] train(List<byte[]> sample) {
-    var trainer = new ZstdDictTrainer(MAX_SAMPLE_BYTES, DICTIONARY_BYTES, BlockCompressor.LEVEL);
-    sample.forEach(trainer::addSample);
-    try {
-      return trainer.trainSamples();
-    } catch (ZstdException _) {
-      // Too few or too odd samples. The dictionary in hand is still valid, if less apt.
-      return new byte[0];
-    }
   }
 }

@@ -44,14 +44,14 @@ final class SegmentWriter implements AutoCloseable {
     blocks.tree().add(1, blockClock, ANY_MASK, frames.append(stored, start, length));
   }
 
-  Part finish(long lastClock, byte[] dictionary, long family) {
+  Part finish(long lastClock, byte[] dictionary, long family, Slice slice) {
     Blocks all = Objects.requireNonNull(blocks, "A segment cannot be empty");
     var footer = new Encoder();
     footer.number(all.tree().finish().pointers[0]);
     all.codec().write(footer);
     footer.sized(dictionary);
     long bytes = file.finish(frames, footer, Frames.Kind.SEGMENT);
-    return new Part(SummedNames.seal(draft), bytes, all.firstClock(), lastClock, family);
+    return new Part(SummedNames.seal(draft), bytes, all.firstClock(), lastClock, family, slice);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.unpick.storage.history;
 
+import dev.unpick.model.store.Store;
 import dev.unpick.storage.file.Hashing;
 
 /**
@@ -31,4 +32,25 @@ interface TermCursor {
   long advance();
 
   void postings(Sink sink);
+
+  /** The same terms, without their short-lived postings. */
+  default TermCursor lasting() {
+    TermCursor all = this;
+    return new TermCursor() {
+      @Override
+      public long advance() {
+        return all.advance();
+      }
+
+      @Override
+      public void postings(Sink sink) {
+        all.postings(
+            (clock, mask) -> {
+              if ((mask & Store.SHORT_LIVED) == 0) {
+                sink.accept(clock, mask);
+              }
+            });
+      }
+    };
+  }
 }

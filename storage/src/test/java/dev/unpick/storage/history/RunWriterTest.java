@@ -21,7 +21,7 @@ class RunWriterTest {
     for (int index = 0; index < keys.length; index++) {
       buffer.add(keys[index], 1, index);
     }
-    Part part = RunWriter.write(folder, buffer.cursors(), 0, keys.length, 0);
+    Part part = RunWriter.write(folder, buffer.cursors(), 0, keys.length, Slice.NONE, 0);
     try (var reader = new RunReader(FrameReader.sequential(folder.resolve(part.name())))) {
       for (int index = 0; index < keys.length; index++) {
         assertThat(reader.find(keys[index]).clocks()).containsExactly(index);

@@ -1,5 +1,7 @@
 package dev.unpick.core.history;
 
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.store.Store;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.Value;
@@ -71,8 +73,11 @@ public final class Postings {
         postings.add(Terms.principal(request.principal()), Terms.PRESENT);
         request.via().forEach(name -> postings.add(Terms.principal(name), Terms.PRESENT));
         if (!request.idempotencyKey().isEmpty()) {
+          // A posting is found by its key for as long as it is in history.
+          boolean lasts = request.principal().equals(Caller.EFFECTS.principal());
           postings.add(
-              Terms.idempotency(request.principal(), request.idempotencyKey()), Terms.PRESENT);
+              Terms.idempotency(request.principal(), request.idempotencyKey()),
+              Terms.PRESENT | (lasts ? 0 : Store.SHORT_LIVED));
         }
       }
       case Origin.Called call -> {

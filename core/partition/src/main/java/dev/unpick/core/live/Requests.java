@@ -91,7 +91,7 @@ public final class Requests {
       Consumer<Ruling.Verdict> followUps) {
     this.parts = parts;
     this.intake = new Intake(parts);
-    this.keys = new KeyLifetime(parts.staging(), parts.clock());
+    this.keys = new KeyLifetime(parts.staging(), parts.clock(), parts.settings().retention());
     this.repairs = repairs;
     this.lookups = lookups;
     this.runner = runner;

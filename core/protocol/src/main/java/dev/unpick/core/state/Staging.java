@@ -1,5 +1,6 @@
 package dev.unpick.core.state;
 
+import dev.unpick.model.store.Slicing;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Batch;
@@ -46,6 +47,7 @@ public final class Staging {
   private long lastRecordBatch;
   private long rewrittenBytes;
   private long expireBefore;
+  private Slicing slicing = Slicing.UNCHANGED;
   private long sealed;
   private long open;
   private long committed;
@@ -181,6 +183,11 @@ public final class Staging {
     changed = true;
   }
 
+  /** It goes with the next batch, and causes none. */
+  public void sliceLazily(Slicing next) {
+    slicing = next;
+  }
+
   /** Notes bytes that were loaded or encoded, and that stay in memory until a drain at least. */
   public void hold(int bytes) {
     heldBytes += bytes;
@@ -246,12 +253,13 @@ public final class Staging {
     if (changed) {
 
       tables.forEach(table -> table.flush(puts));
-      batch = new Batch(open, sealed, puts, clears, records, expireBefore);
+      batch = new Batch(open, sealed, puts, clears, records, expireBefore, slicing);
       sealed = open++;
       puts = new ArrayList<>();
       clears = new ArrayList<>();
       records = new ArrayList<>();
       expireBefore = 0;
+      slicing = Slicing.UNCHANGED;
       changed = false;
     }
     if (batch != null || mayBeFull || heldBytes != heldAtTrim || ++sealsSinceTrim >= IDLE_SEALS) {

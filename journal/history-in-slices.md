@@ -1,0 +1,71 @@
+# History in slices
+
+## The problem
+
+A study of 0.6.0 loaded 3 and 30 million actions, and ran three nodes for 16 days on skipping clocks. Nothing leaked, and a first repair hardly depended on the history behind it. But:
+
+- An action took 101 bytes, or about 135 with UUIDs as keys. Half of the index was idempotency keys that had ended after a day.
+- The backup only appended, so it never got a merged run. Ten million actions and 720 bases gave 4,138 runs, where the replica had 11. A look-up in the restored store took 17 ms against 0.01, and its first writes waited 4.4 to 5.1 s for merges.
+- A run had no limit on its span, and expired whole. The index held 3.5 days for a retention of one.
+- A dictionary, which has pieces of the records that it was trained on, was passed on without end. Erasure needs a date on which the last byte is gone.
+
+## The design
+
+[The manual](../docs/internals/storage.md#slices) has the rules. These were the choices.
+
+| Question | Options | Choice |
+|---|---|---|
+| How long is a slice? | A thirtieth of the retention, as the study said | At least a day. With a retention of one day, each write would have looked for its key in 30 slices, and none would ever have closed |
+| Who says so? | Each node's cluster file, or the log | The log. Keys end by the leaders' uptime, which only the engine knows, and replicas then agree without a protocol. It rides on batches that are written anyway, so an idle group sleeps on |
+| Which postings end? | All of the key's term; a bit of the mask | A bit. A posting into another service is found by its key for as long as it is in history, which the study had missed. The batch's format rotates masks, or that bit would have cost nine bytes of log a write |
+| When is level 3 paid for? | At each seal, as the study said; at closing | At closing. A slice is open for 2 days of 32, and sealing competes with live writes on every replica |
+| Do closed segments go to the backup again? | Keep the pieces; replace them | Replace. The records go up twice, and the backup holds `keepDays` of both. Otherwise a restored store would rewrite a month of records as it began to serve |
+| Does `restore` merge an old backup's runs? | Before it ends; while serving | While serving. Merging first would add minutes of outage for each partition. Files that a store finds at its start no longer count as a backlog for which sealing waits |
+
+All slices of a node end at one moment, so a process closes only one at a time for every eight cores.
+
+## Bytes
+
+Records of `lab bench old`, in bytes an action. Closing was timed in CPU on a crowded machine, and includes training the dictionary.
+
+| | Short keys, 3 million | UUIDs, 30 million | µs to close, at 30 million |
+|---|---|---|---|
+| Level -1, 1 KB blocks, as in 0.6.0 | 60.8 | 97 (the study) | |
+| Level 3 | 51.2 | 72.6 | 3.7 |
+| Level 6 | 48.7 | 71.9 | 7.9 |
+| Level 9 | 47.0 | 70.9 | 11.1 |
+| Level 6, dictionary of 32 and 64 KB, not 16 | 49.2 | 72.5 | 8.4 |
+| **Level 3, 2 KB blocks** | 48.1 | 68.9 | 4.6 |
+| Level 5, 2 KB | 48.3 | 70.9 | 6.0 |
+| Level 3, up to 4 KB | 46.7 | 67.6 | 4.9 |
+
+The study expected 19 bytes of index, and we got 23.5 (42 while open). It had dropped the keys from runs of many days. A day's run repeats each principal and row, and its first clock value takes five bytes.
+That share falls as slices grow: it was 34.4 at 3 million actions. With it, level 3 alone missed both targets by a byte or two, which is why blocks are joined in pairs.
+The benchmark loads its history in bursts, so its clock values are closer together than real ones, which flatters old and new alike.
+
+Each slice begins without a dictionary, so a quiet store's open slices compress worse than before: 77 bytes against 62 at 20,000 actions a day, and 100 against 97 at 200,000.
+
+## What went wrong
+
+- The first tests of crashes and refills closed nothing. A store's first slice lasts a day, and the random work covered less. One assertion that something had closed showed it.
+- So did the first fault run: its loaded history had begun a slice that lasted until midnight. A slice now ends early once slices are to be shorter, which a lowered retention needs too.
+- To have slices close in a fault run, we first shortened the keys' lifetime. But the run repeats writes of any age. `RapidSlices` shortens only the slices, and keeps the keys in them. Dropping keys is therefore met only by tests and by skipping clocks.
+
+## For erasure
+
+A record's bytes are in its slice's files and nowhere else in history. They leave a replica when the slice's last record has expired: by the slice's end, plus the retention, plus 25 hours, unless something holds expiry back.
+They leave the backup `keepDays` later. A file of 0.6.0 or before may have a dictionary from any earlier time, so no date can be given until the last of those has expired. Rows, revisions, the Raft log and kept folders are not in slices.
+
+## Not built
+
+**Tiering** would evict old slices' records to the backup, and free about 70% of the disk. It weakens the promise: one lost object would lose what three replicas had, old damage could not be repaired while the store is down, and a drill's pruning could delete live history.
+In the study, fetching records on demand made a tenth of the night take 159 s, against 9. It deletes no code, since a cluster without a store still needs local history.
+
+**Floors** would let a refilled or restored store serve before it has its old slices. A missing slice must then never look like "no posting", in every caller, and a replica would vote while it is not whole. That is about 1,500 lines in the paths that decide right answers, and it shortens only the rarest outage. Whole closed slices are what it would need, so it can come later.
+
+**Columns** at 64 KB and level 9 gave 33 and 54 bytes in the study, and are not worth a second format.
+
+## The disk's forecast
+
+A trend of free space would have needed a day of samples after each start, since slices go once a day, and would take a refill or another program's files for growth. `DiskForecast` goes by the dates of the history files instead. It misses growth of rows.
+While adding it we found that a repair which needs approval stopped all expiry without counting as overdue. It now counts.
