@@ -80,6 +80,15 @@ groups:
         expr: max by (job, cluster, namespace, repair) (unpick_repair_question_seconds) >= 86400
         labels: {severity: warning}
         annotations: {summary: "Repair {{ $labels.repair }} has had an open question for a day"}
+      - alert: UnpickHistoryOverdue
+        expr: max by (job, cluster, namespace) (unpick_history_overdue_seconds) >= 3600
+        labels: {severity: warning}
+        annotations: {summary: "History is being kept past its retention"}
+      - alert: UnpickDiskFilling
+        expr: unpick_disk_full_in_seconds < 7 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "History will fill the disk of {{ $labels.instance }} within a week"}
       - alert: UnpickWebhookFailing
         expr: max without (instance) (unpick_webhook_oldest_seconds) >= 60
         labels: {severity: warning}

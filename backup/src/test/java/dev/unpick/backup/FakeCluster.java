@@ -1,6 +1,5 @@
 package dev.unpick.backup;
 
-import dev.unpick.model.store.Slicing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.backup.objects.ObjectStore;
@@ -8,6 +7,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.CommitClock;
 import dev.unpick.model.store.CommitTime;
 import dev.unpick.model.store.MemoryStore;
+import dev.unpick.model.store.Slicing;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.storage.DiskStore;
@@ -239,7 +239,13 @@ final class FakeCluster implements AutoCloseable {
       Batch batch =
           time.stamp(
               new Batch(
-                  log.size() + 1, last.batch(), List.of(put), List.of(), List.of(append), expiry, slicing));
+                  log.size() + 1,
+                  last.batch(),
+                  List.of(put),
+                  List.of(),
+                  List.of(append),
+                  expiry,
+                  slicing));
       log.add(batch);
       stores.forEach(store -> store.apply(batch));
       last = new LedGroup.Point(log.size(), batch.id(), time);

@@ -52,13 +52,18 @@ final class SlicedBackupTest {
       // Only hours with an upload count.
       cluster.backup.prune(cluster.incarnation, Duration.ofHours(3L * WRITES_A_DAY));
       if (day >= 40) {
-        List<Checkpoint.File> kept = historyOf(group.stores.getFirst().checkpoint(0).join().files());
+        List<Checkpoint.File> kept =
+            historyOf(group.stores.getFirst().checkpoint(0).join().files());
         List<Path> objects = store.files().stream().filter(it -> isHistory(it.toString())).toList();
         Map.of(
-                "a store's files", (long) kept.size(),
-                "a store's bytes", kept.stream().mapToLong(Checkpoint.File::bytes).sum(),
-                "the backup's files", (long) objects.size(),
-                "the backup's bytes", objects.stream().mapToLong(Folders::size).sum())
+                "a store's files",
+                (long) kept.size(),
+                "a store's bytes",
+                kept.stream().mapToLong(Checkpoint.File::bytes).sum(),
+                "the backup's files",
+                (long) objects.size(),
+                "the backup's bytes",
+                objects.stream().mapToLong(Folders::size).sum())
             .forEach(
                 (name, value) ->
                     figures.computeIfAbsent(name, _ -> new LongSummaryStatistics()).accept(value));
@@ -66,14 +71,17 @@ final class SlicedBackupTest {
     }
 
     assertThat(figures)
-        .allSatisfy((name, it) -> assertThat(it.getMax() * 10).as(name).isLessThan(it.getMin() * 11));
+        .allSatisfy(
+            (name, it) -> assertThat(it.getMax() * 10).as(name).isLessThan(it.getMin() * 11));
     assertThat(historyOf(lastBase().checkpoint().files())).hasSizeLessThan(2 * (32 + WRITES_A_DAY));
     long uploaded =
         store.bytesByKey.entrySet().stream()
             .filter(it -> it.getKey().endsWith(".records"))
             .mapToLong(Map.Entry::getValue)
             .sum();
-    assertThat(uploaded).as("open, and then closed").isLessThan(21L * 9 * WRITES_A_DAY * RECORD_BYTES);
+    assertThat(uploaded)
+        .as("open, and then closed")
+        .isLessThan(21L * 9 * WRITES_A_DAY * RECORD_BYTES);
     cluster.assertRestores(cluster.backup.latestCut());
   }
 
@@ -86,7 +94,8 @@ final class SlicedBackupTest {
     }
 
     for (long time : times) {
-      cluster.assertRestores(new CutPlanner(cluster.incarnation, time, CutPlanner.Purpose.UPKEEP).plan());
+      cluster.assertRestores(
+          new CutPlanner(cluster.incarnation, time, CutPlanner.Purpose.UPKEEP).plan());
     }
   }
 

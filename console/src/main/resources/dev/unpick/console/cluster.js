@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { backupCard } from "./backup.js";
 import { card, empty, h, region, table } from "./dom.js";
-import { badge, count, plural } from "./format.js";
+import { badge, count, duration, plural } from "./format.js";
 import { liveTraffic, millis } from "./live.js";
 import { webhooksCard } from "./webhooks.js";
 
@@ -52,8 +52,13 @@ function groupTable(groups, down) {
   return table(["Partition", "Replicas"], groups.map(row));
 }
 
+function diskText({ totalBytes, freeBytes, fullInSeconds }) {
+  const used = `${100 - Math.floor((100 * freeBytes) / Math.max(1, totalBytes))}%`;
+  return fullInSeconds == null ? used : `${used}, full in ${duration(fullInSeconds * 1e6)}`;
+}
+
 function nodeTable({ nodes, groups }) {
-  const row = ({ name, url, up, slow, traffic }) =>
+  const row = ({ name, url, up, slow, traffic, disk }) =>
     h(
       "tr",
       {},
@@ -62,9 +67,10 @@ function nodeTable({ nodes, groups }) {
       h("td.number", {}, count(groups.filter((group) => group.leader === name).length)),
       h("td.number", {}, traffic && count(traffic.writesPerSecond)),
       h("td.number", {}, traffic?.writesPerSecond > 0 && millis(traffic.p99Millis)),
+      h("td.number", {}, disk && diskText(disk)),
     );
   return table(
-    ["Node", "State", "#Leads", "#Writes/s", "#p99"],
+    ["Node", "State", "#Leads", "#Writes/s", "#p99", "#Disk"],
     nodes.toSorted((a, b) => a.up - b.up).map(row),
   );
 }

@@ -84,7 +84,8 @@ class AlertRulesTest {
       for (String name : used) {
         String label = name.startsWith("unpick_repair") ? "repair" : "group";
         String rest =
-            name.matches("unpick_(certificate|topology|oidc|webhook|throttled|backup|restore).*")
+            name.matches(
+                    "unpick_(certificate|topology|oidc|webhook|throttled|backup|restore|disk|history).*")
                 ? " "
                 : "{" + label + "=";
         assertThat(metrics).contains("\n" + name + rest);

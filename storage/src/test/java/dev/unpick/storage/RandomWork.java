@@ -1,15 +1,15 @@
 package dev.unpick.storage;
 
-import dev.unpick.model.store.Slicing;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
+import dev.unpick.model.store.Slicing;
 import dev.unpick.model.store.Store;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;

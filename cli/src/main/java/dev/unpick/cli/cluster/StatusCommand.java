@@ -26,7 +26,7 @@ import picocli.CommandLine.Command;
     description =
         "Show the nodes, the leaders, and what holds any repair up. Exits 3 if a node is down, a"
             + " group has no leader, a replica is unwell or misplaced, a certificate is about to"
-            + " expire, or work has waited for too long.")
+            + " expire, a disk will be full within a week, or work has waited for too long.")
 public final class StatusCommand extends ConnectedCommand {
   private static final int REPAIRS_PER_PAGE = 1000;
   private static final int HEALTHY_NODES_LISTED = 20;
@@ -119,7 +119,7 @@ public final class StatusCommand extends ConnectedCommand {
   }
 
   private static String nodes(ClusterStatus status) {
-    var table = new TextTable("Node", "address", "state", "writes/s", "p99 ms", "leads");
+    var table = new TextTable("Node", "address", "state", "writes/s", "p99 ms", "disk", "leads");
     int listed = 0;
     for (ClusterStatus.Node node : status.nodes()) {
       ClusterStatus.Traffic traffic = node.traffic();
@@ -138,12 +138,22 @@ public final class StatusCommand extends ConnectedCommand {
             node.slow() == null ? "up" : "slow",
             traffic.writesPerSecond(),
             Math.round(traffic.p99Millis()),
+            node.disk() == null ? "" : disk(node.disk()),
             Words.some(leads));
       }
     }
     return listed <= HEALTHY_NODES_LISTED
         ? table.toString()
         : table + "\n  and " + (listed - HEALTHY_NODES_LISTED) + " more that are up (see --json)";
+  }
+
+  private static String disk(ClusterStatus.Disk disk) {
+    String used = 100 - 100 * disk.freeBytes() / Math.max(1, disk.totalBytes()) + "%";
+    return disk.fullInSeconds() == null
+        ? used
+        : used
+            + ", full in "
+            + Words.count(Duration.ofSeconds(disk.fullInSeconds()).toDays(), "day");
   }
 
   private static List<RepairView> openRepairs(Terminal terminal, Connection connection) {

@@ -1,7 +1,9 @@
 package dev.unpick.client.wire;
 
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's health, as gathered from all its nodes by one of them. */
@@ -23,7 +25,8 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
    * @param slow true if it gave its status late, or kept silent without refusing the connection;
    *     otherwise null
    * @param traffic null if it gave no status
-   * @param trouble what is wrong with its keys or its certificate, if anything
+   * @param trouble what is wrong with its keys, its certificate or its disk, if anything
+   * @param disk null if it gave no status
    */
   public record Node(
       String name,
@@ -31,7 +34,27 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
       boolean up,
       @Nullable Boolean slow,
       @Nullable Traffic traffic,
-      @Nullable String trouble) {}
+      @Nullable String trouble,
+      @Nullable Disk disk) {}
+
+  /**
+   * A node's data disk.
+   *
+   * @param fullInSeconds when history will have filled it, if that is within a year
+   */
+  public record Disk(
+      long totalBytes, long freeBytes, long historyBytes, @Nullable Long fullInSeconds) {
+    /** The alert {@code UnpickDiskFilling} has the same limit. */
+    private static final Duration NOTICE = Duration.ofDays(7);
+
+    public Optional<String> trouble() {
+      return fullInSeconds == null || fullInSeconds >= NOTICE.toSeconds()
+          ? Optional.empty()
+          : Optional.of(
+              "History will have filled its disk in about %d h. Add space, or lower retentionDays"
+                  .formatted(Duration.ofSeconds(fullInSeconds).toHours()));
+    }
+  }
 
   /**
    * The clients' writes that a node answered in the last whole second.

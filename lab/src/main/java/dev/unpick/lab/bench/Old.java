@@ -1,18 +1,18 @@
 package dev.unpick.lab.bench;
 
-import dev.unpick.model.api.Tally;
-import dev.unpick.terminal.RepairText;
-import dev.unpick.model.api.RepairView;
-import picocli.CommandLine.Option;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.BadNight;
 import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
 import dev.unpick.node.config.GroupSpec;
+import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.Terminal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Whether a repair's cost follows the closure, and not the history that has piled up since. */
 @Command(

@@ -1,15 +1,15 @@
 package dev.unpick.lab.bench;
 
-import dev.unpick.model.Hashes;
-import java.util.UUID;
 import dev.unpick.lab.load.Gateway;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.load.Task;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.api.Problem;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Words;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -85,10 +85,12 @@ final class Rounds {
         .parallel()
         .forEach(
             part ->
-                phase.schedule().between(
-                    round.fromMicros() + round.micros() * part / GENERATORS,
-                    round.fromMicros() + round.micros() * (part + 1) / GENERATORS,
-                    (_, task) -> send(task, phase.uuidKeys())));
+                phase
+                    .schedule()
+                    .between(
+                        round.fromMicros() + round.micros() * part / GENERATORS,
+                        round.fromMicros() + round.micros() * (part + 1) / GENERATORS,
+                        (_, task) -> send(task, phase.uuidKeys())));
     stage.settle(() -> ended.sum() == sent.get());
     String problem = failure.get();
     if (problem != null) {

@@ -1,6 +1,5 @@
 package dev.unpick.lab.tidewell;
 
-import java.util.SplittableRandom;
 import dev.unpick.examples.tidewell.Orders;
 import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Series;
@@ -11,6 +10,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**

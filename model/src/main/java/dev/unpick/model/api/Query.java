@@ -265,7 +265,11 @@ public sealed interface Query extends Command {
   record Waiting(long count, long seconds, long repair) {}
 
   /** The unfinished repairs, and how long ago each that was asked about ended or had an order. */
-  record RepairWaits(List<Backlogs.OfRepair> waits, Map<Long, Long> seconds, long overdueSeconds)
+  record RepairWaits(
+      List<Backlogs.OfRepair> waits,
+      Map<Long, Long> seconds,
+      long overdueSeconds,
+      String historyNeededBy)
       implements Answer {}
 
   record Stands(Standing standing) implements Answer {}

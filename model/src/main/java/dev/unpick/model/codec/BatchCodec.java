@@ -1,7 +1,7 @@
 package dev.unpick.model.codec;
 
-import dev.unpick.model.store.Slicing;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Slicing;
 
 /** A {@link Batch} as the payload of a log entry. */
 public final class BatchCodec {

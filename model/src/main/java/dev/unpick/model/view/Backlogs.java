@@ -6,6 +6,7 @@ import java.util.List;
  * The work that waits in a cluster, for a receiver, a partition or a person.
  *
  * @param webhookSeconds the longest that an event has waited for its receiver
+ * @param overdueSeconds how far history is kept past its retention. A trouble says what for
  * @param troubles a line for each thing that has waited for longer than it should
  * @param unavailable the groups that did not answer, and are left out
  */
@@ -13,6 +14,7 @@ public record Backlogs(
     List<OfPartition> partitions,
     List<OfRepair> repairs,
     long webhookSeconds,
+    long overdueSeconds,
     List<String> troubles,
     List<String> unavailable) {
 

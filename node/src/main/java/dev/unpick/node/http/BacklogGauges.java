@@ -49,6 +49,10 @@ final class BacklogGauges {
         "webhook.oldest.seconds",
         "The longest wait of a webhook's event",
         backlogs -> Stream.of(MultiGauge.Row.of(Tags.empty(), backlogs.webhookSeconds())));
+    gauge(
+        "history.overdue.seconds",
+        "How far history is kept past its retention",
+        backlogs -> Stream.of(MultiGauge.Row.of(Tags.empty(), backlogs.overdueSeconds())));
   }
 
   private void partition(String name, String description, ToLongFunction<OfPartition> value) {

@@ -110,6 +110,22 @@ final class Metrics {
         .description("Log entries that its leaders have proposed")
         .baseUnit("bytes")
         .register(registry);
+    Gauge.builder("unpick.disk.free", () -> groups.disk().freeBytes())
+        .description("What is left on its data disk")
+        .baseUnit("bytes")
+        .register(registry);
+    Gauge.builder("unpick.history", () -> groups.diskOutlook().historyBytes())
+        .description("What its replicas' records and their index take")
+        .baseUnit("bytes")
+        .register(registry);
+    Gauge.builder("unpick.disk.full.in", () -> secondsLeft(groups.diskOutlook()))
+        .description("When history will have filled its disk")
+        .baseUnit("seconds")
+        .register(registry);
+  }
+
+  private static double secondsLeft(ClusterStatus.Disk disk) {
+    return disk.fullInSeconds() == null ? Double.POSITIVE_INFINITY : disk.fullInSeconds();
   }
 
   void watch(Optional<ServedCertificate> certificate) {

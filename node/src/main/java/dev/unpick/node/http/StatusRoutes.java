@@ -67,7 +67,8 @@ final class StatusRoutes {
       List<ReplicaStatus> replicas,
       @Nullable List<String> hears,
       @Nullable String trouble,
-      @Nullable String linkVersion) {}
+      @Nullable String linkVersion,
+      ClusterStatus.@Nullable Disk disk) {}
 
   StatusRoutes(
       String self,
@@ -200,13 +201,15 @@ final class StatusRoutes {
   }
 
   private NodeStatus own(boolean withPeers) {
+    ClusterStatus.Disk disk = groups.diskOutlook();
     return new NodeStatus(
         self,
         metrics.lastSecond(),
         groups.localStatus(),
         withPeers ? groups.heardLately() : null,
-        trouble.get().orElse(null),
-        Links.VERSION);
+        trouble.get().or(disk::trouble).orElse(null),
+        Links.VERSION,
+        disk);
   }
 
   private ClusterStatus gather(Exchange exchange) {
@@ -228,7 +231,8 @@ final class StatusRoutes {
                       found.up(),
                       found.slow() ? true : null,
                       status == null ? null : status.traffic(),
-                      status == null ? null : status.trouble()));
+                      status == null ? null : status.trouble(),
+                      status == null ? null : status.disk()));
               if (status != null) {
                 replicas.addAll(status.replicas());
                 if (status.hears() != null) {

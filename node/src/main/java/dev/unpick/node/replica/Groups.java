@@ -1,6 +1,7 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.backup.LedGroup;
+import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.core.topology.MemberChange;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.core.upgrade.Machines;
@@ -121,6 +122,9 @@ public interface Groups extends AutoCloseable {
   void changeMembers(MemberChange change);
 
   NodeReport.Disk disk();
+
+  /** The same disk, with what history takes of it and will. */
+  ClusterStatus.Disk diskOutlook();
 
   /** Has every node asked, within a second, for the releases that this one lacks. */
   void fetchCode();

@@ -13,6 +13,7 @@ import dev.unpick.node.transport.ReplySink;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Whereabouts;
+import dev.unpick.storage.history.Part;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -104,6 +105,11 @@ final class Replica implements LocalReplica, Whereabouts {
   public @Nullable String leader() {
     RunningReplica current = running;
     return current == null ? null : current.log().leader();
+  }
+
+  List<Part> historyFiles() {
+    RunningReplica current = running;
+    return current == null ? List.of() : current.historyFiles();
   }
 
   ReplicaStatus status() {

@@ -11,9 +11,11 @@ import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.StoreOptions;
 import dev.unpick.storage.error.CorruptStoreException;
 import dev.unpick.storage.file.Folders;
+import dev.unpick.storage.history.Part;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -82,6 +84,12 @@ final class ReplicaStore implements AutoCloseable {
   @Nullable Checkpoint latestCheckpoint() {
     DiskStore open = store;
     return open == null ? null : open.latestCheckpoint();
+  }
+
+  /** Any thread may ask. */
+  List<Part> historyFiles() {
+    DiskStore open = store;
+    return open == null ? List.of() : open.historyFiles();
   }
 
   /** Any thread may build. See {@link LogListener#buildSnapshot}. */

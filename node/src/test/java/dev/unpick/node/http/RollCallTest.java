@@ -27,6 +27,7 @@ class RollCallTest {
           List.of(),
           List.of("busy", "just-killed"),
           null,
+          null,
           null);
 
   @Test

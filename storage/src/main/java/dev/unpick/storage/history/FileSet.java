@@ -1,7 +1,5 @@
 package dev.unpick.storage.history;
 
-import java.util.function.Supplier;
-import java.util.concurrent.Semaphore;
 import dev.unpick.storage.error.DiskFullException;
 import dev.unpick.storage.file.Background;
 import dev.unpick.storage.file.Folders;
@@ -13,13 +11,15 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of one kind, oldest first, and their merging and closing. Background threads change the list under
- * this object's lock. The owning thread reads it without one, so a file that leaves the list is
- * only retired, and is deleted once that thread has taken it.
+ * The files of one kind, oldest first, and their merging and closing. Background threads change the
+ * list under this object's lock. The owning thread reads it without one, so a file that leaves the
+ * list is only retired, and is deleted once that thread has taken it.
  */
 final class FileSet<F extends HistoryFile> {
   /** Sealing waits while this many files are queued behind running merges. */
@@ -164,7 +164,8 @@ final class FileSet<F extends HistoryFile> {
   private void start(List<F> inputs, Supplier<Boolean> merge) {
     busy.addAll(inputs);
     merges.add(bytesOf(inputs));
-    var _ = lane.supply(merge).whenComplete((done, _) -> endMerge(inputs, Boolean.TRUE.equals(done)));
+    var _ =
+        lane.supply(merge).whenComplete((done, _) -> endMerge(inputs, Boolean.TRUE.equals(done)));
   }
 
   /** If it gets no turn, the next seal tries again. */

@@ -103,7 +103,8 @@ public final class Graft {
   private static void takeClosed(List<Part> own, List<Part> theirs) {
     for (int from = 0; from < theirs.size(); ) {
       long end = theirs.get(from).slice().end();
-      List<Part> slice = theirs.stream().skip(from).takeWhile(it -> it.slice().end() == end).toList();
+      List<Part> slice =
+          theirs.stream().skip(from).takeWhile(it -> it.slice().end() == end).toList();
       from += slice.size();
       long first = slice.getFirst().firstClock();
       long last = slice.getLast().lastClock();

@@ -1,9 +1,8 @@
 package dev.unpick.storage.history;
 
-import java.util.stream.Stream;
-import dev.unpick.model.store.Slicing;
 import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Slicing;
 import dev.unpick.model.store.Store;
 import dev.unpick.storage.file.Background;
 import dev.unpick.storage.file.Gate;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,11 +10,23 @@ import java.util.stream.Stream;
 
 /** A history as a checkpoint describes it. Files are listed oldest first. */
 public record HistoryState(
-    long recordCount, long lastClock, long expireBefore, Slicing slicing, List<Part> segments, List<Part> runs) {
-  public static final HistoryState EMPTY = new HistoryState(0, -1, 0, Slicing.FIRST, List.of(), List.of());
+    long recordCount,
+    long lastClock,
+    long expireBefore,
+    Slicing slicing,
+    List<Part> segments,
+    List<Part> runs) {
+  public static final HistoryState EMPTY =
+      new HistoryState(0, -1, 0, Slicing.FIRST, List.of(), List.of());
 
   public static HistoryState read(Decoder in, boolean sliced) {
-    return new HistoryState(in.number(), in.number(), in.number(), sliced ? new Slicing(in.number(), in.number()) : Slicing.FIRST, readParts(in, sliced), readParts(in, sliced));
+    return new HistoryState(
+        in.number(),
+        in.number(),
+        in.number(),
+        sliced ? new Slicing(in.number(), in.number()) : Slicing.FIRST,
+        readParts(in, sliced),
+        readParts(in, sliced));
   }
 
   public void write(Encoder out) {
@@ -37,12 +49,12 @@ public record HistoryState(
   public HistoryState unexpired() {
     Predicate<Part> expired = part -> part.lastClock() < expireBefore;
     return with(
-        segments.stream().dropWhile(expired).toList(),
-        runs.stream().dropWhile(expired).toList());
+        segments.stream().dropWhile(expired).toList(), runs.stream().dropWhile(expired).toList());
   }
 
   HistoryState with(List<Part> otherSegments, List<Part> otherRuns) {
-    return new HistoryState(recordCount, lastClock, expireBefore, slicing, otherSegments, otherRuns);
+    return new HistoryState(
+        recordCount, lastClock, expireBefore, slicing, otherSegments, otherRuns);
   }
 
   /** The slice of the last record, if that has yet to expire. */

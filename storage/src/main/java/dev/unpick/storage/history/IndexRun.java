@@ -1,12 +1,12 @@
 package dev.unpick.storage.history;
 
-import java.util.function.UnaryOperator;
 import dev.unpick.model.store.Store;
 import dev.unpick.storage.file.FrameReader;
 import dev.unpick.storage.file.Hashing;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The postings of one stretch of clock values. */
@@ -56,7 +56,8 @@ final class IndexRun extends HistoryFile {
   /** Writes a run of the postings above a clock value. */
   static Part after(Path folder, Part whole, long clock) {
     try (var reader = new RunReader(FrameReader.sequential(folder.resolve(whole.name())))) {
-      return RunWriter.write(folder, reader::cursor, clock + 1, whole.lastClock(), whole.slice(), clock + 1);
+      return RunWriter.write(
+          folder, reader::cursor, clock + 1, whole.lastClock(), whole.slice(), clock + 1);
     }
   }
 

@@ -19,8 +19,7 @@ record MergePolicy(int minInputs, int growth, long maxBytes, int threads) {
   static final MergePolicy RUNS = new MergePolicy(6, 3, 8L << 30, 6);
 
   /** Segments cost only a link in each checkpoint, so they are merged seldom. */
-  static final MergePolicy SEGMENTS =
-      new MergePolicy(16, 4, 512 << 20, 3);
+  static final MergePolicy SEGMENTS = new MergePolicy(16, 4, 512 << 20, 3);
 
   /** The most files that qualify, the newest among equals; or none. */
   <F extends HistoryFile> List<F> choose(List<F> files, Predicate<F> isBusy, long limitBytes) {
@@ -39,7 +38,8 @@ record MergePolicy(int minInputs, int growth, long maxBytes, int threads) {
             || !isKin(part, newest)
             || total > Math.min(maxBytes, limitBytes)
             || part.slice().closed()
-            || (part.slice().equals(Slice.NONE) && newest.lastClock() - part.firstClock() > MAX_UNSLICED_MICROS)) {
+            || (part.slice().equals(Slice.NONE)
+                && newest.lastClock() - part.firstClock() > MAX_UNSLICED_MICROS)) {
           break;
         }
         int count = last - first + 1;
@@ -61,7 +61,8 @@ record MergePolicy(int minInputs, int growth, long maxBytes, int threads) {
         continue;
       }
       total += file.part.bytes();
-      if (!chosen.isEmpty() && (!slice.equals(chosen.getFirst().part.slice()) || total > maxBytes)) {
+      if (!chosen.isEmpty()
+          && (!slice.equals(chosen.getFirst().part.slice()) || total > maxBytes)) {
         break;
       }
       chosen.add(file);

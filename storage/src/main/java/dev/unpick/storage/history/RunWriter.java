@@ -40,7 +40,12 @@ final class RunWriter {
 
   /** Writes the postings at or above {@code expireBefore}. The terms are walked more than once. */
   static Part write(
-      Path folder, Supplier<TermCursor> terms, long firstClock, long lastClock, Slice slice, long expireBefore) {
+      Path folder,
+      Supplier<TermCursor> terms,
+      long firstClock,
+      long lastClock,
+      Slice slice,
+      long expireBefore) {
     Path draft = folder.resolve(Folders.uniqueName(".index"));
     RunLayout layout = estimate(terms.get(), firstClock, expireBefore);
     while (true) {

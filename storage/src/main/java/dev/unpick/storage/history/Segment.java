@@ -1,10 +1,10 @@
 package dev.unpick.storage.history;
 
-import java.util.function.Consumer;
-import java.util.function.BooleanSupplier;
 import dev.unpick.storage.file.Decoder;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The records of one stretch of clock values. */

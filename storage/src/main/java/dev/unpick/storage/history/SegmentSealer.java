@@ -8,9 +8,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compresses buffered records into segments. A dictionary has pieces of records in it, so each slice
- * trains its own. That is done again each time the history has grown fourfold, and then at fixed
- * steps, since a service's first records are seldom typical.
+ * Compresses buffered records into segments. A dictionary has pieces of records in it, so each
+ * slice trains its own. That is done again each time the history has grown fourfold, and then at
+ * fixed steps, since a service's first records are seldom typical.
  */
 final class SegmentSealer {
 
@@ -72,7 +72,10 @@ final class SegmentSealer {
     if (training == null) {
       if (dictionary.length == 0 || isFamilyComplete(earlier)) {
         List<byte[]> sample = sample(blocks);
-        training = sample.isEmpty() ? null : trainer.supply(() -> Dictionaries.train(sample, BlockCompressor.OPEN_LEVEL));
+        training =
+            sample.isEmpty()
+                ? null
+                : trainer.supply(() -> Dictionaries.train(sample, BlockCompressor.OPEN_LEVEL));
       }
     } else if (training.isDone()) {
       byte[] trained = Background.await(training);

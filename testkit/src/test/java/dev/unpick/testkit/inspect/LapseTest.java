@@ -38,7 +38,8 @@ final class LapseTest {
     runDays(1);
 
     assertThat(Teashop.inspect(test).backlogs().troubles())
-        .anyMatch(line -> line.contains("kept past its retention"));
+        .anyMatch(line -> line.contains("kept past its retention"))
+        .anyMatch(line -> line.matches(".* needed by \\w+/\\d+, which has an open decision.*"));
     assertThat(test.decisions()).hasSize(1);
     assertThat(isRepairable("earlier")).isFalse();
     answer("undo");
@@ -75,6 +76,8 @@ final class LapseTest {
     runDays(39);
 
     assertThat(attempts).hasValue(0);
+    assertThat(Teashop.inspect(test).backlogs().troubles())
+        .anyMatch(line -> line.endsWith("needed by repair " + plan.id() + ", which is open"));
     test.apply(plan);
     assertThat(test.get(Teashop.TOTAL, "1")).isEqualTo(110);
     assertThat(test.receivers().standing(Teashop.INVOICE))

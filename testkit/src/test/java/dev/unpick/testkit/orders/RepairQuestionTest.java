@@ -98,7 +98,7 @@ final class RepairQuestionTest {
     assertThat(depot.operator.backlogs().troubles())
         .satisfiesExactly(
             open -> assertThat(open).contains(question.id()),
-            kept -> assertThat(kept).contains("retention"));
+            kept -> assertThat(kept).contains("retention", "the question " + question.id()));
 
     unpick.close(question);
     age(retention);

@@ -177,7 +177,7 @@ public final class Coordinator implements Machine {
             case Command.SaveTopology save -> topology.save(save.topology(), save.basedOn());
             case Query.ShowRepairWaits query ->
                 new Waits(catalog, repairStore, blocks, this::courseOf)
-                    .answer(query, maintenance.expiry.overdueSeconds(), now);
+                    .answer(query, maintenance.expiry, now);
             case Query.ShowStanding query ->
                 new Query.Stands(repairStore.standing(query.principal()));
             case Query.ListQuestions _ -> new Query.Questions(repairStore.questions().open());

@@ -4,6 +4,7 @@ import dev.unpick.core.control.Lapse;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.topology.Safeguards;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +50,31 @@ final class Expiry {
     return TimeUnit.MICROSECONDS.toSeconds(overdueMicros);
   }
 
+  /** What needs the oldest history that is kept, in an operator's words. */
+  String holder() {
+    List<Long> withheld = repairStore.withheld();
+    if (!withheld.isEmpty()) {
+      return "repair " + withheld.getFirst() + ", which needs approval";
+    }
+    List<Repair> open = repairStore.open();
+    if (!open.isEmpty()) {
+      return "repair " + open.getFirst().id + ", which is open";
+    }
+    long ofPartitions = reports.least(Report::pinClock);
+    Question question = repairStore.questions().pinning();
+    if (question != null && repairStore.questions().pinClock() <= ofPartitions) {
+      return "the question " + question.id();
+    }
+    for (int partition : reports.partitions()) {
+      Report report = reports.of(partition);
+      if (report != null && report.pinClock() == ofPartitions) {
+        return reports.catalog().groupName(partition)
+            + ", which has an open decision or outside effect from then, or is down";
+      }
+    }
+    return "partitions that have yet to report";
+  }
+
   /** Call it between repairs, once every partition has reported the last one done. */
   void advance(boolean allAreHeard, long now) {
     CoordinatorState state = repairStore.coordinatorState();
@@ -60,7 +86,8 @@ final class Expiry {
             uptime.dueBefore(now, retentionMicros, state.horizon, firstClock),
             reports.furthestClock() - retentionMicros);
     long horizon = Math.min(due, pinClock(state));
-    overdueMicros = Math.max(0, due - Math.max(Math.max(horizon, state.horizon), firstClock));
+    long reached = repairStore.withheld().isEmpty() ? horizon : 0;
+    overdueMicros = Math.max(0, due - Math.max(Math.max(reached, state.horizon), firstClock));
     // A verdict that is still to be taken would fall below the horizon, and be dropped. So would
     // what the stop of a withheld repair has to bring back.
     if (!repairStore.approved().isEmpty()

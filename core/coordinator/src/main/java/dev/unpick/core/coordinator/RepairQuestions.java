@@ -238,12 +238,24 @@ final class RepairQuestions {
     return pinClock;
   }
 
+  /** The open question that needs it, if there is one. */
+  @Nullable Question pinning() {
+    return open().stream()
+        .filter(it -> it.kind() != Question.Kind.LAPSED && firstClockOf(it) == pinClock())
+        .findFirst()
+        .orElse(null);
+  }
+
   private long firstClock(Predicate<Question> wanted) {
     return open().stream()
         .filter(wanted)
-        .mapToLong(it -> Objects.requireNonNull(find(recordOf(it.repair()), it.key())).firstClock())
+        .mapToLong(this::firstClockOf)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  private long firstClockOf(Question question) {
+    return Objects.requireNonNull(find(recordOf(question.repair()), question.key())).firstClock();
   }
 
   /**

@@ -24,7 +24,7 @@ record Waits(
     Function<Repair, @Nullable RepairProgress> courses) {
   private static final int HOLDERS_NAMED = 4;
 
-  Query.RepairWaits answer(Query.ShowRepairWaits query, long overdueSeconds, long now) {
+  Query.RepairWaits answer(Query.ShowRepairWaits query, Expiry expiry, long now) {
     var waits = new ArrayList<OfRepair>();
     for (Repair repair : repairStore.open()) {
       RepairProgress course = courses.apply(repair);
@@ -74,7 +74,7 @@ record Waits(
       Repair repair = repairStore.find(id);
       ages.put(id, repair == null || repair.phase().isOpen() ? 0 : age(repair, now));
     }
-    return new Query.RepairWaits(waits, ages, overdueSeconds);
+    return new Query.RepairWaits(waits, ages, expiry.overdueSeconds(), expiry.holder());
   }
 
   private String describe(Map<Integer, String> holders) {

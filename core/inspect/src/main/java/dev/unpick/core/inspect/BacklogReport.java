@@ -61,7 +61,7 @@ public final class BacklogReport {
             .distinct()
             .toList();
     boolean withRepairs = groups.contains(Catalog.COORDINATOR);
-    var waits = new Query.RepairWaits(List.of(), Map.of(), 0);
+    var waits = new Query.RepairWaits(List.of(), Map.of(), 0, "");
     if (withRepairs || !makers.isEmpty()) {
       var ask = new Leaders.Ask(Catalog.COORDINATOR, new Query.ShowRepairWaits(makers));
       Reply reply = partitions.tryAll(List.of(ask)).getFirst();
@@ -78,7 +78,7 @@ public final class BacklogReport {
           waits.overdueSeconds(),
           FORGOTTEN,
           "History has been kept past its retention",
-          "disks fill until the oldest decision, question or plan is answered");
+          "disks fill, since it is needed by " + waits.historyNeededBy());
     }
     var backlogs = new ArrayList<Backlogs.OfPartition>();
     for (var each : queues.entrySet()) {
@@ -93,7 +93,12 @@ public final class BacklogReport {
     boolean withWebhooks =
         withRepairs && !unavailable.contains(partitions.catalog.groupName(Catalog.COORDINATOR));
     return new Backlogs(
-        backlogs, repairs, withWebhooks ? judgeWebhooks() : 0, troubles, unavailable);
+        backlogs,
+        repairs,
+        withWebhooks ? judgeWebhooks() : 0,
+        withRepairs ? waits.overdueSeconds() : 0,
+        troubles,
+        unavailable);
   }
 
   private long judgeWebhooks() {

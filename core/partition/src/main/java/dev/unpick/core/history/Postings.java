@@ -1,16 +1,16 @@
 package dev.unpick.core.history;
 
-import dev.unpick.model.api.Caller;
-import dev.unpick.model.store.Store;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.Value;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
+import dev.unpick.model.store.Store;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,14 +1,14 @@
 package dev.unpick.core.live;
 
-import dev.unpick.model.store.Slicing;
-import dev.unpick.model.Limits;
-import java.time.Duration;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.Limits;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Slicing;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,8 +16,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Which part of history still holds live idempotency keys. Keys age by the time for which leaders
  * have run, and never by the date: a clock is steady within a term, but may be anything at its
- * start. Time that is lost with a leader only makes keys last longer. The store is told, so that
- * it can close the slices of history whose keys have ended.
+ * start. Time that is lost with a leader only makes keys last longer. The store is told, so that it
+ * can close the slices of history whose keys have ended.
  */
 final class KeyLifetime {
   private static final long LIFETIME_MICROS = Limits.IDEMPOTENCY_LIFETIME.toNanos() / 1000;

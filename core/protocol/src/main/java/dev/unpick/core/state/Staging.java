@@ -1,9 +1,9 @@
 package dev.unpick.core.state;
 
-import dev.unpick.model.store.Slicing;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Slicing;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;

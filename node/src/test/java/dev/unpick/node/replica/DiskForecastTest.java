@@ -1,0 +1,46 @@
+package dev.unpick.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.storage.history.Part;
+import dev.unpick.storage.history.Slice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class DiskForecastTest {
+  private static final long HOUR = TimeUnit.HOURS.toMicros(1);
+  private static final long NOW = 500_000 * HOUR;
+
+  /** An hour's history takes 100 bytes, and 75 once it is closed. So a day's takes 1,800. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "too new to tell,                   0,    1,      100, ",
+    "its first hours,                   6,    9000,   100, 5",
+    "it fills before anything expires,  240,  18000,  100, 10",
+    "it levels off first,               240,  45000,  100, ",
+    "it is level,                       768,  900,    100, ",
+    "traffic has doubled,               768,  18000,  200, 10",
+    "a decision holds expiry back,      960,  180000, 100, 100",
+    "for longer than a year,            960,  900000, 100, ",
+  })
+  void saysInHowManyDaysItIsFull(String story, int hours, long free, long lately, Long days) {
+    Long seconds =
+        DiskForecast.secondsUntilFull(history(hours, lately), free, Duration.ofDays(30), NOW);
+
+    assertThat(seconds == null ? null : Math.round(seconds / 86_400.0)).as(story).isEqualTo(days);
+  }
+
+  private static List<Part> history(int hours, long lately) {
+    var files = new ArrayList<Part>();
+    for (int age = hours; age > 0; age--) {
+      long first = NOW - age * HOUR;
+      var slice = new Slice(first + HOUR, age > 24);
+      files.add(new Part("", slice.closed() ? 75 : lately, first, first + HOUR - 1, 0, slice));
+    }
+    return files;
+  }
+}
