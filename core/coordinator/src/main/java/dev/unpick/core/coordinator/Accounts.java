@@ -138,7 +138,8 @@ final class Accounts {
   }
 
   private void note(Repair repair, RepairView.@Nullable Total needed) {
-    boolean hasEnded = repair.phase() == Phase.DONE || repair.phase() == Phase.STOPPED;
+    // A lost repair may have published under the number of one that has been discarded since.
+    boolean hasEnded = Set.of(Phase.DONE, Phase.STOPPED, Phase.DISCARDED).contains(repair.phase());
     RepairView.Total shown = hasEnded ? needed : null;
     if (!Objects.equals(repair.needed, shown)) {
       repair.needed = shown;

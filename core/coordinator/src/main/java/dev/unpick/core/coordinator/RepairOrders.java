@@ -41,7 +41,7 @@ final class RepairOrders {
   Repair apply(Control.Apply command, long now) {
     Repair repair = repairStore.findOrThrow(command.repair());
     require(
-        repair.phase() != Phase.DISCARDED,
+        repair.phase() != Phase.DISCARDED || repair.needed != null,
         Problem.CONFLICT,
         "Repair " + repair.id + " was discarded");
     RepairView view = views.apply(repair);
