@@ -47,6 +47,9 @@ public final class Spaces {
   /** Ordered. The calls that repairs have changed or withdrawn before they ran. */
   public static final int CORRECTED_CALLS = 28;
 
+  /** Ordered. How far repairs have moved counters when, by the time of each switch. */
+  public static final int COUNTER_SHIFTS = 26;
+
   /** How far an attached database has been recorded, and what it holds. */
   public static final int ATTACHED = 27;
 

@@ -8,11 +8,12 @@ import dev.unpick.model.Value;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Write;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The published values of one cell at past positions. A value is what the next write found there,
- * or else the live value. Only among adds whose notes a repair has outdated is that a long walk,
+ * or else the live value. Only among adds whose notes cannot be corrected is that a long walk,
  * which can be paused, and which later questions build on.
  */
 public final class PastValues {
@@ -205,10 +206,12 @@ public final class PastValues {
       return write.before().get(cell);
     }
     Write first = action.action().run().write(row);
-    return first != null
-            && first.touches(cell)
-            && action.action().position().clock() > basis.counterMark(row).clock()
-        ? first.before().get(cell)
-        : null;
+    if (first == null || !first.touches(cell)) {
+      return null;
+    }
+    long clock = action.action().position().clock();
+    OptionalLong correction =
+        basis.counterMark(row).correction(row, cell, clock, basis.history().store);
+    return correction.isEmpty() ? null : first.before().get(cell).plus(correction.getAsLong());
   }
 }

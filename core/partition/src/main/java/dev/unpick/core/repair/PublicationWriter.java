@@ -65,9 +65,8 @@ final class PublicationWriter {
       parts.rows().putRepaired(row, repaired, contexts.repair());
       parts.staging().hold((int) repaired.chars());
     }
-    if (patch.swing() != null) {
-      var mark = parts.history().counterMark(row).plus(0, patch.swing());
-      parts.counters().put(row, mark.plus(parts.clock().read(), 0));
+    if (!patch.shifts().isEmpty()) {
+      parts.counters().switched(row, parts.clock().read(), patch.swing(), patch.shifts());
     }
     patch.moved().forEach(counter -> handFixes.switched(counter, unseen));
     if (Cells.has(patch.changed(), 0)) {

@@ -151,6 +151,9 @@ public final class Repairs {
         driven.drive(drive, silent, directive.standing().horizon(), now);
       }
     }
+    if (directive.standing().horizon() > standing.get().horizon()) {
+      parts.counters().expireBefore(directive.standing().horizon());
+    }
     if (!directive.standing().equals(standing.get())) {
       standing.set(directive.standing());
     }

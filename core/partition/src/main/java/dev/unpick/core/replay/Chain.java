@@ -1,6 +1,8 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.history.CounterMarks;
+import dev.unpick.core.history.CounterShift;
+import dev.unpick.core.history.HistoryView;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.question.MovedCounter;
 import dev.unpick.model.Position;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Chain {
   private static final int PAGE_CHARS = 32 << 10;
+
+  /** So many of these pages make one of a {@link CounterShift}, whose steps are much shorter. */
+  private static final int SHIFT_PAGES = 4;
 
   private final KeyDraft draft;
   private final RowRef row;
@@ -187,6 +192,27 @@ final class Chain {
     StepList steps = lastSteps();
     Position last = steps.size() == 0 ? onlyAt : steps.position(steps.size() - 1);
     return search.result(total, Step.differs(before(Position.END)) ? Position.END : last, clock);
+  }
+
+  /** A counter's final draft, as live actions' notes must be corrected by it. It keeps no page. */
+  CounterShift shift(int cell, HistoryView history, StoreReader store) {
+    var shift = new CounterShift(cell, SHIFT_PAGES * draft.pageSteps);
+    Sum sum = addTo(shift, unpaged(), new Sum(0, false), history);
+    for (Page page : pages) {
+      StepList steps = page.steps != null ? page.steps : decode(draft.readPage(page.number, store));
+      sum = addTo(shift, steps, sum, history);
+    }
+    return shift;
+  }
+
+  private static Sum addTo(CounterShift shift, StepList steps, Sum before, HistoryView history) {
+    Sum sum = before;
+    for (int index = 0; index < steps.size(); index++) {
+      Position at = steps.position(index);
+      sum = sum.then(steps.step(index));
+      shift.from(at.clock() + (at.isBefore(history.positionAt(at.clock())) ? 0 : 1), sum.number);
+    }
+    return sum;
   }
 
   /** Returns how many they are. */

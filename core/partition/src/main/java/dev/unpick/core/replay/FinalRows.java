@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.history.CounterMarks;
+import dev.unpick.core.history.CounterShift;
 import dev.unpick.core.history.HistoryView;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.history.WideActions;
@@ -107,6 +108,7 @@ public final class FinalRows {
             : row.counterMark != null ? row.counterMark : history.counterMark(row.ref);
     Cells values;
     var moved = new ArrayList<MovedCounter>(0);
+    var shifts = new ArrayList<CounterShift>(0);
     // A chain works out its sums when it is asked.
     synchronized (row) {
       values =
@@ -121,6 +123,7 @@ public final class FinalRows {
         moved.add(
             new CounterMoves(setting, history, store, repaired)
                 .of(row, Cells.first(rest), Objects.requireNonNull(mark)));
+        shifts.add(row.chain(Cells.first(rest)).shift(Cells.first(rest), history, store));
       }
     }
 
@@ -134,7 +137,8 @@ public final class FinalRows {
             ? null
             : new Write(row.ref, wrong & ~counters, wrong & counters, values, Cells.EMPTY, false),
         wrong == 0 ? Cells.EMPTY : history.row(row.ref),
-        mark == null ? null : swing,
+        swing,
+        shifts,
         row.changed,
         moved);
   }

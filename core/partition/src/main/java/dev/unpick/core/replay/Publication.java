@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.history.CounterShift;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.history.WideActions;
 import dev.unpick.core.question.MovedCounter;
@@ -101,18 +102,22 @@ public record Publication(
    *
    * @param change null if its live values are right
    * @param stored the row as the job found it
-   * @param swing the draft's, if any of its counters has differed anywhere
+   * @param swing a bound on how far its counters have moved
+   * @param shifts of the counters that have differed anywhere
    * @param changed the cells that have differed anywhere
    */
   public record RowPatch(
       RowRef row,
       @Nullable Write change,
       Cells stored,
-      @Nullable Long swing,
+      long swing,
+      List<CounterShift> shifts,
       long changed,
       List<MovedCounter> moved) {
     public long chars() {
-      return stored.chars() + (change == null ? 0 : change.values().chars());
+      return stored.chars()
+          + (change == null ? 0 : change.values().chars())
+          + shifts.stream().mapToLong(CounterShift::bytes).sum();
     }
   }
 

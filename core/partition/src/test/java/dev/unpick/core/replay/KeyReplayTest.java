@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.Settings;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Workers;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
@@ -17,6 +20,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.util.ArrayList;
@@ -54,7 +58,13 @@ final class KeyReplayTest {
           .append(new Action(Position.live(clock, 1), clock, origin, "tea", "add", 1, add));
       parts.rows().apply(one);
     }
-    parts.counters().put(BIN, parts.history().counterMark(BIN).plus(ADDS + 1, 1));
+    // As release 0.6.0 marked a row, with no steps.
+    parts
+        .staging()
+        .put(
+            Spaces.POSTINGS,
+            Staging.tagged(Tables.Postings.COUNTER_MARKS, Keys.of(BIN)),
+            new Encoder().number(ADDS + 1).number(1).toBytes());
     store.apply(Objects.requireNonNull(parts.staging().seal()));
     Position asker = Position.live(ADDS + 2, 2);
     var queue = new TreeMap<>(Map.of(asker, ask(asker, 10).plus(ask(asker, 900))));
