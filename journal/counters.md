@@ -41,3 +41,23 @@ A few bytes on each add, and one more index term for each guard.
 The first version of margins broke progress, and the simulator caught it (seed 997399066701). Guards had left the row's own term, so their
 cursor no longer stopped at the next set, and it followed live guards for as long as they came. It now ends at that set, or at the
 clock. We first blamed the pacing of chains, and simplified that. It did not help, and was taken back.
+
+## A second repair of the same counter
+
+The mark only said that all notes before a repair were void. A study of 30 million actions found that a plan of 100 actions read about 800 records before the night's repair, and over a million after it.
+By extrapolation that is 20 minutes for each of Tidewell's hot products.
+
+| Option | |
+|---|---|
+| Keep only each repair's first and last step, and its total | Argued. A wrong tariff moves a counter all the way to the repair, so the walk stays as long |
+| Keep a sample of the steps | Argued. The walk between two samples still grows with the history |
+| Add all repairs' steps up in one function | Argued. A small repair would rewrite the night's pages |
+| **One layer of steps for each switch** | Built. A note is out by the sum of the layers that switched after it was made |
+
+Only live actions have notes, so a step needs a clock value and no position. That is about 5 bytes. The job that works out a row's repaired values also encodes its steps.
+Up to 64 bytes lie in the mark, which is written anyway, so an ordinary counter costs no further write. Longer ones lie in pages, which expire with the actions that they correct.
+A row keeps 1,024 layers. Notes that are older than those, or than a mark of release 0.6.0, still need the walk.
+
+In `RepairedCountersTest`, a third repair of a counter with 4,500 ordinary adds made 16,676 and 33,409 reads of the store before, and makes under 500.
+
+Not changed: a guard is indexed by its margin when it ran. After a repair that has moved a counter far, the next one visits every later guard within that distance.
