@@ -59,7 +59,9 @@ final class RepairedCountersTest {
       add("supplier", 1, 1500);
     }
     unpick.revoke("bot");
-    add("supplier", 1, 5);
+    add("supplier", 1, 10);
+    unpick.as("clerk").call(COUNT, new In("tea", 3));
+    add("supplier", 1, 10);
     unpick.revoke("other-bot");
     Group store = unpick.cluster().partitionOf("store", "tea");
     store.restart();
@@ -68,7 +70,7 @@ final class RepairedCountersTest {
     unpick.revoke("hider");
 
     assertThat(store.storeReads() - before).isLessThan(500);
-    for (int count = 0; count < 3; count++) {
+    for (int count = 0; count <= 3; count++) {
       assertThat(unpick.get(FOUND, "tea/" + count)).isEqualTo(10 + 1510L * count);
     }
   }
