@@ -183,3 +183,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Outside effects have not been released since a restore"}
+  - interval: 1m
+    input_series:
+      - {series: 'unpick_disk_full_in_seconds{instance="a"}', values: 604800 604740x11}
+      - {series: 'unpick_history_overdue_seconds{instance="a"}', values: 3540 3600}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: UnpickHistoryOverdue}
+      - eval_time: 1m
+        alertname: UnpickHistoryOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "History is being kept past its retention"}
+      - {eval_time: 10m, alertname: UnpickDiskFilling}
+      - eval_time: 11m
+        alertname: UnpickDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "History will fill the disk of a within a week"}
