@@ -24,7 +24,20 @@ Where services may reach each other, no round frees anything. **There the repair
 | The same, and seal after the first restart, without waiting for the absent to draft | 9.7 s (8.3 to 13.8) in 12 seeds; 13 s without rounds. On the real fleet 32 to 42 s | A second outage of any kind then refuses writes for up to 15 s, and fails `OutagesHoldUpLittle`. It also needs a seal that is still private. Its real runs were within the range of the chosen one's |
 | Assume restarts from the start | 9.1 s (4.9 to 13.4) | The first real outage refuses writes for 8 s |
 | Ignore absences under a second | No gain in 3 seeds | |
-| Rounds that outlast a change of the silent set | Not built | See [what is left](#what-is-left) |
+
+### Quicker rounds, on top of the stored seal
+
+A round begins anew whenever the silent set changes, which is every 0.7 s here. What a partition has said holds if more are absent, so a round can let its set grow. That alone gained nothing: the rounds were waiting for their frontier to come within 0.2 s of the present, and each dying leader holds it for 0.6.
+
+| Seeds 1 to 12 of the rig | Repair, s | Longest refusal, s | Median p99, ms |
+|---|---|---|---|
+| The stored seal alone | 17.5 (8.4 to 22.0) | 1.0; over 5 in one seed (5.6) | 640 |
+| The absent set only grows, for a second | 17.1 (9.7 to 18.8) | 1.1; in one (6.5) | 650 |
+| And a round seals within 1 s of the present | 13.3 (5.4 to 18.0) | 1.2; in two (5.8, 11.5) | 880 |
+| And a sealed one gets 2 s ([the patch](patches/rounds-outlast-silences.patch)) | 13.3 (5.4 to 22.0) | 1.8; in three (5.4 to 13.9) | 920 |
+
+We traced the 11.5 s. A round cleared while the tariff's service was away. Quotes rely on that service, so the [guard](guarding-a-switch.md) most likely kept them off the keys that had switched, until a later round cleared with it.
+So publishing early amid restarts is paid for in refused writes. We did not take that trade: on the real fleet, drafting lasts until the third turn anyway. The patch has not been through the simulator.
 
 ## The rule
 
@@ -78,6 +91,5 @@ The nodes used 23 to 26 of the 32 cores throughout, and the restarted ones' shar
 
 ## What is left
 
-- **Rounds begin anew whenever the silent set changes,** which is every 0.7 s here. A promise under one set of absent holds under any larger one, so a sealed round could let its set only grow, and count whoever has promised as present. That should bring the rig to about one restart more than the quiet time.
 - **Regions could publish while others still draft,** if a partition that lags after a restart counted as absent. By the trace that gains up to 8 s. It first needs each partition's flows in its promise: an idle partition that is down now counts as a source of change, and the [guard](guarding-a-switch.md) would then refuse its region's calls until the commit point.
 - **Reports by node** fit as they are. A promise is one partition's `Progress`, and `Turns` takes any set of silent partitions.
