@@ -59,10 +59,17 @@ final class Hold {
 
   /** The judgement that it has on its kept run, unless it is held. */
   Judgement weigh(Judgement unheld) {
-    if (revisions.size() < 2 || unheld.kept() || subject.action().isReported()) {
+    if (revisions.size() < 2 || subject.action().isReported()) {
       return unheld;
     }
     List<Judgement> kept = keptHolds();
+    if (unheld.kept()) {
+      // A hold that was kept at just these results is the same answer.
+      return kept.stream()
+          .filter(it -> isClaimed(it) && Runs.sameResults(it.run(), unheld.run()))
+          .findFirst()
+          .orElse(unheld);
+    }
     if (!kept.isEmpty()) {
       return choose(kept);
     }
