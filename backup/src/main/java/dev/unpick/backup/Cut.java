@@ -1,6 +1,7 @@
 package dev.unpick.backup;
 
 import dev.unpick.backup.objects.BackupException;
+import dev.unpick.model.Enums;
 import dev.unpick.model.codec.BatchCodec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.store.Batch;
@@ -20,7 +21,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -62,7 +62,7 @@ public final class Cut {
 
     @Override
     public String toString() {
-      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+      return Enums.word(this);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.unpick.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.unpick.backup.objects.BackupException;
+import dev.unpick.model.Enums;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.node.local.LocalFailure;
@@ -14,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -70,7 +70,7 @@ final class Failures {
   }
 
   private static String name(Problem problem) {
-    return problem.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return Enums.word(problem);
   }
 
   private static Throwable unwrap(Throwable failure) {

@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -166,29 +165,39 @@ class ArchitectureTest {
 
   @Test
   void onlyTheExamplesAndTheLabMentionTidewell() throws IOException {
-    Path root = Path.of("..").toRealPath();
-    var mentions = new ArrayList<Path>();
-    var modules = new ArrayList<>(parts().stream().map(root::resolve).toList());
-    try (Stream<Path> engine = Files.list(root.resolve("core"))) {
-      engine.forEach(modules::add);
-    }
-    for (Path module : modules) {
-      Path sources = module.resolve("src/main");
-      if (module.endsWith("lab") || !Files.isDirectory(sources)) {
-        continue;
+    assertThat(filesWith("src/main", Pattern.compile("(?i)tidewell")))
+        .isNotEmpty()
+        .allMatch(it -> it.startsWith("../lab") || it.startsWith("../examples"));
+  }
+
+  @Test
+  void everyFileWithTestsHasANameThatTheSuitesPickUp() throws IOException {
+    var test = Pattern.compile("(?m)^ *@(Test|ParameterizedTest|RepeatedTest|TestFactory)\\b");
+
+    assertThat(filesWith("src/test/java", test))
+        .anyMatch(it -> it.startsWith("../core/partition"))
+        .allMatch(it -> it.toString().endsWith("Test.java"));
+  }
+
+  /** Those in one folder of any module. */
+  private static List<Path> filesWith(String folder, Pattern text) throws IOException {
+    var modules = new ArrayList<Path>();
+    for (String parent : List.of("..", "../core", "../examples")) {
+      try (Stream<Path> children = Files.list(Path.of(parent))) {
+        children.map(it -> it.resolve(folder)).filter(Files::isDirectory).forEach(modules::add);
       }
-      try (Stream<Path> files = Files.walk(sources)) {
+    }
+    var found = new ArrayList<Path>();
+    for (Path module : modules) {
+      try (Stream<Path> files = Files.walk(module)) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {
-          if (Files.readString(file, StandardCharsets.ISO_8859_1)
-              .toLowerCase(Locale.ROOT)
-              .contains("tidewell")) {
-            mentions.add(file);
+          if (text.matcher(Files.readString(file, StandardCharsets.ISO_8859_1)).find()) {
+            found.add(file);
           }
         }
       }
     }
-    assertThat(root.resolve("core/partition/src/main")).isDirectory();
-    assertThat(mentions).isEmpty();
+    return found;
   }
 
   private static ArchRule purity(String... packages) {

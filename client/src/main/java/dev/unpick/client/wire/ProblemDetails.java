@@ -4,12 +4,12 @@ import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Enums;
 import dev.unpick.model.api.Partial;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,7 @@ public record ProblemDetails(
   }
 
   public static String slug(Problem problem) {
-    return problem.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return Enums.word(problem);
   }
 
   private static String type(Problem problem) {

@@ -2,6 +2,7 @@ package dev.unpick.lab.bench;
 
 import dev.unpick.lab.standin.Received;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Enums;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
@@ -17,7 +18,6 @@ import dev.unpick.terminal.CommandFailure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -155,6 +155,6 @@ public enum PlantedFault {
 
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return Enums.word(this);
   }
 }

@@ -1,7 +1,7 @@
 package dev.unpick.lab.faults;
 
+import dev.unpick.model.Enums;
 import java.io.IOException;
-import java.util.Locale;
 
 /** The faults, and how often each is drawn. {@link Strike} carries them out. */
 enum Fault {
@@ -81,6 +81,6 @@ enum Fault {
 
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return Enums.word(this);
   }
 }

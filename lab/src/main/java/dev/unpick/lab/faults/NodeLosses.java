@@ -9,6 +9,7 @@ import dev.unpick.client.wire.Orders;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.load.Span;
+import dev.unpick.model.Enums;
 import dev.unpick.model.Json;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.NodeSpec;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -168,7 +168,7 @@ final class NodeLosses {
 
   /** Returns what ends it. */
   private Loops.Step begin(Loss loss, NodeSpec node, String prefix) throws IOException {
-    String kind = prefix + loss.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    String kind = prefix + Enums.word(loss);
     counter.accept(kind, kind + " at " + node.name());
     switch (loss) {
       case PAUSE -> {

@@ -1,7 +1,7 @@
 package dev.unpick.node.auth;
 
+import dev.unpick.model.Enums;
 import java.util.Arrays;
-import java.util.Locale;
 
 /** What kind of principal a token names. */
 public enum Role {
@@ -11,7 +11,7 @@ public enum Role {
   ON_CALL,
   AUDITOR;
 
-  private final String text = name().toLowerCase(Locale.ROOT).replace('_', '-');
+  private final String text = Enums.word(this);
 
   public boolean may(Permission permission) {
     return switch (permission) {
