@@ -892,6 +892,34 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/upgrades:
+    post:
+      operationId: upgrade
+      summary: Have every node check another build of Unpick, and switch to it together
+      description: Each machine's owner must have installed the build. `GET /v1/nodes` shows how far it has got.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/upgrades/cancel:
+    post:
+      operationId: cancelUpgrade
+      summary: Give up the upgrade that is under way
+      description: It is refused once the nodes are switching.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/nodes/{node}/join:
     post:
       operationId: joinNode
@@ -1526,6 +1554,7 @@ components:
     Upload: {x-record: dev.unpick.client.wire.Orders$Upload}
     Uploaded: {x-record: dev.unpick.client.wire.Orders$Uploaded}
     Deploy: {x-record: dev.unpick.client.wire.Orders$Deploy}
+    Upgrade: {x-record: dev.unpick.client.wire.Orders$Upgrade}
     NodeList: {x-record: dev.unpick.client.wire.NodeList}
     Chosen: {x-record: dev.unpick.node.http.AdminRoutes$Chosen}
     Choose: {x-record: dev.unpick.client.wire.Orders$Choose}

@@ -49,6 +49,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.ScopeType;
+import dev.unpick.cli.cluster.UpgradeCommand;
 import picocli.CommandLine.TypeConversionException;
 
 /** The {@code unpick} command. */
@@ -87,6 +88,7 @@ import picocli.CommandLine.TypeConversionException;
       AttachCommand.class,
       DeployCommand.class,
       RestartCommand.class,
+      UpgradeCommand.class,
       ReplicaCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

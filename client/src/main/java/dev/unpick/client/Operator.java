@@ -217,6 +217,17 @@ public final class Operator {
     return client.call(token, "POST", "/v1/deployments", order, NodeList.class);
   }
 
+  /** Has all nodes check another build, and switch. {@link #nodes} shows how far that has got. */
+  public CompletableFuture<NodeList> upgrade(String build, String reason) {
+    return client.call(
+        token, "POST", "/v1/upgrades", new Orders.Upgrade(build, reason), NodeList.class);
+  }
+
+  public CompletableFuture<NodeList> cancelUpgrade(String reason) {
+    return client.call(
+        token, "POST", "/v1/upgrades/cancel", new Orders.Move(reason), NodeList.class);
+  }
+
   private CompletableFuture<NodeList> orderNode(String node, String verb, String reason) {
     return client.call(
         token, "POST", nodePath(node, verb), new Orders.Move(reason), NodeList.class);

@@ -82,7 +82,7 @@ function warnings({ name, trouble, traffic }) {
   return trouble ? [`${name}: ${trouble}`, ...throttled] : throttled;
 }
 
-function topologyView({ nodes, moves, troubles }) {
+function topologyView({ nodes, moves, troubles, upgrade }) {
   const tones = { up: "up", silent: "slow", dead: "down", unknown: "pending" };
   const node = ({ name, address, zone, health, state, replicas, deadInSeconds, deployment }) =>
     h(
@@ -101,6 +101,7 @@ function topologyView({ nodes, moves, troubles }) {
       [group, from.join(", "), to.join(", "), reason].map((text) => h("td", {}, text)),
     );
   return [
+    upgrade ? h(upgrade.open ? "p.banner.warn" : "p", {}, upgrade.text) : [],
     troubles.map((trouble) => h("p.holdup", {}, trouble)),
     table(["Node", "Zone", "Health", "State", "#Replicas"], nodes.map(node)),
     moves.length > 0 ? table(["Moving", "From", "To", "Why"], moves.map(move)) : empty("No replica is moving."),

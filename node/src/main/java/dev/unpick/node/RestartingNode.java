@@ -5,11 +5,14 @@ import dev.unpick.node.services.Fuel;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.upgrade.LastSwitch;
+import java.util.List;
 import org.slf4j.LoggerFactory;
 
 /**
  * A node that stops and starts again for each rollout, in the same process, so that this needs no
- * service manager.
+ * service manager. For an upgrade the process goes on as another build.
  */
 final class RestartingNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RestartingNode.class);
@@ -53,8 +56,27 @@ final class RestartingNode implements AutoCloseable {
     return true;
   }
 
+  private synchronized void switchUnlessClosed(List<String> command) {
+    if (!closed) {
+      switchTo(command);
+    }
+  }
+
+  private void switchTo(List<String> command) {
+    LOG.info("Going on as the build that has replaced this one");
+    Logs.end();
+    ProcessImage.replaceWith(command);
+  }
+
   private Node start() throws IOException {
-    Node started = Node.startFromJars(ClusterFile.read(file), name, Fuel::refill);
+    Cluster cluster = ClusterFile.read(file);
+    LastSwitch.successor(cluster, cluster.nodeOrThrow(name)).ifPresent(this::switchTo);
+    Node started = Node.startFromJars(cluster, name, Fuel::refill);
+    var _ =
+        started
+            .switchDue()
+            .thenAccept(
+                command -> Thread.ofPlatform().name("switch").start(() -> switchUnlessClosed(command)));
     if (drills) {
       started.startDrill(Fuel::refill);
     }

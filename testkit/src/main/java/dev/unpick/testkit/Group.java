@@ -162,7 +162,7 @@ public final class Group {
                         workers);
                 machine.resumed(lineage, 0, wallClock());
                 machine.checkDeploymentsWith(
-                    it -> knownDeployment == null || it == knownDeployment);
+                    it -> knownDeployment == null || it == 0 || it == knownDeployment);
                 if (rebooted) {
                   machine.rebooted();
                 }

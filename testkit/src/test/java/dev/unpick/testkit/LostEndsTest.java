@@ -28,6 +28,7 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import dev.unpick.model.store.Tables;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The coordinator loses a repair before any partition has heard of its end. */
@@ -135,6 +136,9 @@ final class LostEndsTest {
     loseWhen(test, () -> isDone(test, repair), point);
 
     assertThat(test.get(size, "a")).isEqualTo(6);
+    assertThat(test.cluster().group(1).store().get(Spaces.META, new byte[] {Tables.Meta.PATCHES}))
+        .as("the patch that later repairs replay by")
+        .isNotNull();
   }
 
   record Fill(String bin, long size) {}

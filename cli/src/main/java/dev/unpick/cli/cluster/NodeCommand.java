@@ -31,7 +31,8 @@ import picocli.CommandLine.Spec;
       NodeCommands.Join.class,
       NodeCommands.Drain.class,
       NodeCommands.Undrain.class,
-      NodeCommands.Remove.class
+      NodeCommands.Remove.class,
+      NodeCommands.Check.class
     })
 public final class NodeCommand extends TerminalCommand {
   /**

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import dev.unpick.node.upgrade.BuildCheck;
+import dev.unpick.node.config.ClusterFile;
 import picocli.CommandLine.Parameters;
 
 /** The subcommands of {@code unpick node}. */
@@ -102,6 +104,33 @@ final class NodeCommands {
           terminal,
           new Joining(folder, seed, name, host, listen, port, peerPort, zone, memory).join(),
           name);
+    }
+  }
+
+  /** Earlier builds run this, so its arguments never change. */
+  @Command(
+      name = "check",
+      description = "Check that this build could run a node, as `unpick upgrade` does.")
+  @SuppressWarnings("NullAway.Init") // Picocli sets what is required.
+  static final class Check extends TerminalCommand {
+    @Parameters(index = "0", paramLabel = "CLUSTER.yaml", description = "The cluster file.")
+    private Path file;
+
+    @Parameters(index = "1", paramLabel = "NAME", description = "The node's name in it.")
+    private String name;
+
+    @Option(
+        names = "--stores",
+        paramLabel = "DIR",
+        description = "Also open the copies of its stores that the running node has put here.")
+    private @Nullable Path stores;
+
+    @Override
+    protected BuildCheck.Passed run(Terminal terminal) throws IOException {
+      BuildCheck.Passed passed =
+          BuildCheck.run(ClusterFile.read(file), name, stores, terminal::progress);
+      terminal.say("This build could run " + name + ".");
+      return passed;
     }
   }
 
@@ -196,6 +225,9 @@ final class NodeCommands {
           node.replicas());
     }
     terminal.say(table.toString());
+    if (list.upgrade() != null) {
+      terminal.say(list.upgrade().text());
+    }
     if (!list.moves().isEmpty()) {
       var moves = new TextTable("Moving", "from", "to", "why");
       list.moves()

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import dev.unpick.client.wire.NodeList;
 import picocli.CommandLine.Command;
 
 /** {@code unpick status}. */
@@ -40,7 +41,8 @@ public final class StatusCommand extends ConnectedCommand {
       List<ClusterStatus.Node> nodes,
       List<ClusterStatus.Group> groups,
       @Nullable List<RepairView> openRepairs,
-      Backlogs backlogs)
+      Backlogs backlogs,
+      NodeList.@Nullable Upgrade upgrade)
       implements Judged {
     @Override
     public int exitCode() {
@@ -73,6 +75,10 @@ public final class StatusCommand extends ConnectedCommand {
       }
       group.troubles().forEach(trouble -> terminal.say(group.name() + ": " + trouble));
     }
+    NodeList.Upgrade upgrade = openUpgrade(connection);
+    if (upgrade != null) {
+      terminal.say(upgrade.text());
+    }
     List<RepairView> open =
         status.groups().get(Catalog.COORDINATOR).leader() == null
             ? null
@@ -95,7 +101,13 @@ public final class StatusCommand extends ConnectedCommand {
         status.nodes(),
         status.groups(),
         open,
-        backlogs);
+        backlogs,
+        upgrade);
+  }
+
+  private static NodeList.@Nullable Upgrade openUpgrade(Connection connection) {
+    NodeList.Upgrade last = await(connection.operator().nodes()).upgrade();
+    return last != null && last.open() ? last : null;
   }
 
   private static void sayThrottled(ClusterStatus.Node node, Terminal terminal) {

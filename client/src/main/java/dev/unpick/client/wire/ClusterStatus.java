@@ -11,6 +11,9 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
   /** In the answer from {@code /health/live}. Making a token takes the cluster's name. */
   public static final String NAME_HEADER = "Unpick-Cluster";
 
+  /** In the same answer: the number of the upgrade that the node has switched for, if any. */
+  public static final String UPGRADE_HEADER = "Unpick-Upgrade";
+
   /** One of a group's troubles. */
   public static final String AWAITS_ACTIVATION =
       "its new code is not active until every replica runs it";

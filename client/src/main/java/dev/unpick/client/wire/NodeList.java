@@ -10,13 +10,24 @@ import org.jspecify.annotations.Nullable;
  * @param version of the topology
  * @param troubles why replicas that should move do not, and why nodes refuse a deployment
  * @param deployed the release that nodes run in place of their own jars, if there is one
+ * @param upgrade the last upgrade of Unpick itself, if there has been one
  */
 public record NodeList(
     long version,
     List<Node> nodes,
     List<Move> moves,
     List<String> troubles,
-    @Nullable String deployed) {
+    @Nullable String deployed,
+    @Nullable Upgrade upgrade) {
+
+  /**
+   * An upgrade.
+   *
+   * @param stage {@code checking}, {@code resting} or {@code switching} while it is open, and then
+   *     {@code done}, {@code failed} or {@code cancelled}
+   * @param text the same for a person, with what it waits for or why it has failed
+   */
+  public record Upgrade(String build, String stage, boolean open, String text) {}
 
   /**
    * One node.

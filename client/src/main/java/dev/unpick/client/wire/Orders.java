@@ -99,6 +99,9 @@ public final class Orders {
   /** Moves a group to the nodes that the cluster file now gives it. */
   public record Move(String reason) {}
 
+  /** Names a folder in {@code builds/}, beside each node's cluster file. */
+  public record Upgrade(String build, String reason) {}
+
   /**
    * Adds a node, with these settings of the cluster file. The proof is made with the nodes' secret.
    */

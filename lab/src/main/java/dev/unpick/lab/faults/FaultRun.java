@@ -155,6 +155,18 @@ final class FaultRun implements AutoCloseable {
     awaitNodes();
   }
 
+  /** Of the writes that were due since the file {@code switching} was made, if it was. */
+  private void reportSwitch(LoadGenerator load) {
+    long sinceMillis = bed.folder().resolve("switching").toFile().lastModified();
+    if (sinceMillis != 0) {
+      Span span = Span.since(sinceMillis * 1000);
+      figures
+          .put("switch_rate", load.latencies().writesPerSecond(span))
+          .put("switch_longest_write_ms", load.latencies().percentileMillis(span, 100))
+          .error("switch_unserved", load.unserved());
+    }
+  }
+
   private void awaitNodes() {
     terminal.progress("Waiting for the nodes");
     if (!health.awaitWhole(
@@ -189,6 +201,9 @@ final class FaultRun implements AutoCloseable {
         awaitUpgrade();
       }
       Loops.sleep(LEAD_IN);
+      if (options.upgrade) {
+        reportSwitch(load);
+      }
       Span span = Span.starting(Span.nowMicros(), options.length());
       long lastReinstatement = span.fromMicros() + (long) (span.micros() * REINSTATING_SHARE);
       ordering.start(POLL, () -> commander.work(Span.nowMicros() < lastReinstatement));

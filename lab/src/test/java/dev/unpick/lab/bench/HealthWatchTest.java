@@ -43,6 +43,6 @@ class HealthWatchTest {
 
   private static NodeList only(String health, int replicas) {
     var node = new NodeList.Node("n1", "h1:7100", "a", health, "active", replicas, null, null);
-    return new NodeList(1, List.of(node), List.of(), List.of(), null);
+    return new NodeList(1, List.of(node), List.of(), List.of(), null, null);
   }
 }

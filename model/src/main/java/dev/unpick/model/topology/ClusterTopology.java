@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param rollout the last one that every live node had checked
  * @param proposal a later one, which no node may run
  * @param orders the latest orders about nodes and deployments, oldest first; null for none
+ * @param upgrade the last that was ordered
  */
 public record ClusterTopology(
     long version,
@@ -38,11 +39,12 @@ public record ClusterTopology(
     @Nullable Safeguards safeguards,
     List<String> removed,
     @Nullable Proposal proposal,
-    @Nullable List<Answered> orders) {
+    @Nullable List<Answered> orders,
+    @Nullable Upgrade upgrade) {
   private static final int MAX_ORDERS = 1000;
 
   public static final ClusterTopology NONE =
-      new ClusterTopology(0, 0, 0, List.of(), Map.of(), null, null, List.of(), null, null);
+      new ClusterTopology(0, 0, 0, List.of(), Map.of(), null, null, List.of(), null, null, null);
 
   /**
    * A rollout that the nodes are checking.
@@ -144,6 +146,10 @@ public record ClusterTopology(
     return edited(it -> it.proposal = other);
   }
 
+  public ClusterTopology withUpgrade(Upgrade other) {
+    return edited(it -> it.upgrade = other);
+  }
+
   /** Whether a proposal waits for the nodes' checks. */
   public boolean awaitsChecks() {
     return proposal != null && proposal.refusals().isEmpty();
@@ -206,7 +212,8 @@ public record ClusterTopology(
         it.safeguards,
         it.removed,
         it.proposal,
-        it.orders);
+        it.orders,
+        it.upgrade);
   }
 
   private final class Draft {
@@ -220,5 +227,6 @@ public record ClusterTopology(
     List<String> removed = removed();
     @Nullable Proposal proposal = proposal();
     @Nullable List<Answered> orders = orders();
+    @Nullable Upgrade upgrade = upgrade();
   }
 }

@@ -185,12 +185,17 @@ public final class LocalRollout {
   public synchronized void check(Rollout rollout) throws IOException {
     // A running node passes over a mistake in its file, which would end it at the restart.
     var _ = ClusterFile.read(own.file());
-    Cluster next = unpack(rollout);
+    var _ = checkStart(unpack(rollout), self);
+  }
+
+  /** The same for a cluster whose jars are unpacked. It changes nothing. */
+  public static Catalog checkStart(Cluster next, NodeSpec self) throws IOException {
     LayoutRecord.verify(next, self);
     Catalog catalog = next.catalog(ServiceJar.loadAll(next.jars()));
     Connectors.check(catalog, next.connectors());
     Connectors.open(next.connectors(), System.getenv(), InstantSource.system()).close();
-    kept.requireKeysOfLast(catalog);
+    new KeptCode(self.data()).requireKeysOfLast(catalog);
+    return catalog;
   }
 
   /** Once a second. Returns whether {@link #file} may have changed. */

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import dev.unpick.node.topology.NodeOrders;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -78,11 +79,15 @@ final class DeployRoutes {
             topology, exchange.author(order.reason()), "deploy " + order.release() + order.file())
         .carryOut(
             latest -> {
+              NodeOrders.requireNoUpgrade(latest);
               String file =
                   DerivedFiles.withRolledBack(
                       order.file(), agent.rollout().deployedIn(latest), this::hasRun);
               var proposal = new ClusterTopology.Proposal(checked(exchange, order, file), Map.of());
-              return it -> it.withProposal(proposal);
+              return it -> {
+                NodeOrders.requireNoUpgrade(it);
+                return it.withProposal(proposal);
+              };
             });
     return new NodeListing(agent).list();
   }

@@ -42,6 +42,7 @@ public final class HttpApi implements AutoCloseable {
   private final Optional<OidcClient> oidc;
   private Supplier<Optional<String>> backupTrouble = Optional::empty;
   private BooleanSupplier isJoining = () -> false;
+  private volatile long switchedFor;
   private Predicate<String> stillUploads = _ -> false;
   private Supplier<Optional<String>> filesTrouble = Optional::empty;
 
@@ -98,6 +99,7 @@ public final class HttpApi implements AutoCloseable {
     new StatusRoutes(
             self.name(),
             () -> isJoining.getAsBoolean(),
+            () -> switchedFor,
             cluster,
             catalog,
             groups,
@@ -127,7 +129,9 @@ public final class HttpApi implements AutoCloseable {
   public void mount(TopologyAgent agent, KeptCode kept, long release) {
     new NodeRoutes(agent, audit, kept, release).mount(routes);
     new DeployRoutes(agent, audit, kept).mount(routes);
-    filesTrouble = agent.rollout()::trouble;
+    new UpgradeRoutes(agent, audit).mount(routes);
+    filesTrouble = () -> agent.rollout().trouble().or(agent.upgrade()::trouble);
+    switchedFor = agent.upgrade().switchedFor();
     isJoining = agent.local()::isJoining;
     metrics.watchNodes(() -> new NodeListing(agent));
   }

@@ -35,6 +35,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
+import java.util.stream.Stream;
 import org.HdrHistogram.Recorder;
 
 /** What a node counts. No label names a principal, a row or an effect. Thread-safe. */
@@ -161,6 +162,12 @@ final class Metrics {
         .register(registry);
     Gauge.builder("unpick.topology.moves", () -> listing.get().list().moves().size())
         .description("Groups that the cluster is moving by itself")
+        .register(registry);
+    Gauge.builder(
+            "unpick.upgrading",
+            () ->
+                Stream.ofNullable(listing.get().list().upgrade()).filter(it -> it.open()).count())
+        .description("1 while an upgrade of Unpick is under way")
         .register(registry);
     Gauge.builder("unpick.topology.blocked", () -> listing.get().isBlocked() ? 1 : 0)
         .description("1 if replicas cannot be moved off dead or draining nodes")

@@ -53,6 +53,8 @@ final class NodeRoutes {
         exchange -> {
           String node = exchange.path("node");
           return order(
+              agent,
+              audit,
               exchange,
               exchange.body(Orders.Move.class).reason(),
               verb,
@@ -82,6 +84,8 @@ final class NodeRoutes {
     Cluster file = DerivedFiles.forJoiner(own, name, order);
     byte[] code = Files.readAllBytes(kept.fileOf(release));
     order(
+        agent,
+        audit,
         exchange,
         order.reason(),
         "join",
@@ -94,19 +98,21 @@ final class NodeRoutes {
         Json.write(agent.local().current()));
   }
 
-  private NodeList order(
+  static NodeList order(
+      TopologyAgent agent,
+      AuditRoutes audit,
       Exchange exchange,
       String reason,
       String verb,
-      String node,
+      String subject,
       UnaryOperator<ClusterTopology> edit)
       throws IOException {
-    new KeyedOrder(agent.local(), exchange.author(reason), verb + " " + node)
+    new KeyedOrder(agent.local(), exchange.author(reason), verb + " " + subject)
         .carryOut(
             latest -> {
               // An order that would be refused is not in the audit trail.
               var _ = edit.apply(latest);
-              audit.admit(exchange, reason, verb, node);
+              audit.admit(exchange, reason, verb, subject);
               return edit;
             });
     return new NodeListing(agent).list();

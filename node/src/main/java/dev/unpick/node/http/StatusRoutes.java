@@ -44,6 +44,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Health checks, metrics, and the status of this node and of the whole cluster. */
@@ -53,6 +54,7 @@ final class StatusRoutes {
 
   private final String self;
   private final BooleanSupplier isJoining;
+  private final LongSupplier switchedFor;
   private final Supplier<Cluster> cluster;
   private final Catalog catalog;
   private final Groups groups;
@@ -73,6 +75,7 @@ final class StatusRoutes {
   StatusRoutes(
       String self,
       BooleanSupplier isJoining,
+      LongSupplier switchedFor,
       Supplier<Cluster> cluster,
       Catalog catalog,
       Groups groups,
@@ -82,6 +85,7 @@ final class StatusRoutes {
     this.trouble = trouble;
     this.self = self;
     this.isJoining = isJoining;
+    this.switchedFor = switchedFor;
     this.cluster = cluster;
     this.catalog = catalog;
     this.groups = groups;
@@ -96,6 +100,10 @@ final class StatusRoutes {
         .handler(
             context -> {
               context.response().putHeader(ClusterStatus.NAME_HEADER, cluster.get().name());
+              long upgrade = switchedFor.getAsLong();
+              if (upgrade != 0) {
+                context.response().putHeader(ClusterStatus.UPGRADE_HEADER, Long.toString(upgrade));
+              }
               health(context, true);
             });
     routes

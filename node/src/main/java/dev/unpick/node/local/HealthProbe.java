@@ -17,7 +17,7 @@ import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a node's health endpoints, which need no token. */
-final class HealthProbe {
+public final class HealthProbe {
   private static final int TIMEOUT_MILLIS = 1000;
 
   private HealthProbe() {}
@@ -39,7 +39,17 @@ final class HealthProbe {
         ask(node.resolve("/health/live"), authority, 10 * TIMEOUT_MILLIS).cluster);
   }
 
-  private record Answer(int status, @Nullable String cluster) {}
+  /** The serial of the upgrade that the node has switched for, or 0. */
+  public static long switchedFor(Cluster cluster, NodeSpec node) {
+    try {
+      return ask(cluster.url(node).resolve("/health/live"), cluster.authority(), TIMEOUT_MILLIS)
+          .upgrade;
+    } catch (IOException notListening) {
+      return 0;
+    }
+  }
+
+  private record Answer(int status, @Nullable String cluster, long upgrade) {}
 
   private static Answer ask(URI url, Path authority, int timeoutMillis) throws IOException {
     var connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
@@ -50,7 +60,8 @@ final class HealthProbe {
     connection.setReadTimeout(timeoutMillis);
     try {
       return new Answer(
-          connection.getResponseCode(), connection.getHeaderField(ClusterStatus.NAME_HEADER));
+          connection.getResponseCode(), connection.getHeaderField(ClusterStatus.NAME_HEADER),
+          connection.getHeaderFieldLong(ClusterStatus.UPGRADE_HEADER, 0));
     } finally {
       connection.disconnect();
     }

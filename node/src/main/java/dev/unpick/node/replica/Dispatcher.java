@@ -53,6 +53,10 @@ final class Dispatcher {
     inside.forEach((partition, batch) -> invoke(group, partition, batch));
   }
 
+  boolean isBusy() {
+    return open.get() > 0;
+  }
+
   /** Gives open attempts a while to finish and be reported. */
   void close(Duration grace) {
     Waiting.until(() -> open.get() == 0, grace);

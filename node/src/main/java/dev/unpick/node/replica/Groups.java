@@ -22,11 +22,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every group of the cluster, as seen from one node. Any thread may call it, and only opening and
- * closing block. Futures complete on a replica's or the network's thread, so move to your own
+ * Every group of the cluster, as seen from one node. Any thread may call it, and only opening,
+ * closing and what says so block. Futures complete on a replica's or the network's thread, so move to your own
  * before doing any work.
  */
 public interface Groups extends AutoCloseable {
@@ -125,6 +126,14 @@ public interface Groups extends AutoCloseable {
 
   /** The same disk, with what history takes of it and will. */
   ClusterStatus.Disk diskOutlook();
+  /** Links a checkpoint of each running replica into a folder, as in a data folder. It blocks. */
+  void checkpointInto(Path folder);
+
+  /** Saves a snapshot of each replica, so that its next start replays little. It blocks. */
+  void snapshotAll();
+
+  /** Whether an outside effect has left this node whose outcome is not committed yet. */
+  boolean hasOpenAttempts();
 
   /** Has every node asked, within a second, for the releases that this one lacks. */
   void fetchCode();

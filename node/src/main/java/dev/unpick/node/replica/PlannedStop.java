@@ -20,6 +20,10 @@ record PlannedStop(
         replicas.entrySet().stream().map(it -> retire(it.getKey(), it.getValue())).toList(),
         StopLimits.HANDOVERS);
     dispatcher.close(StopLimits.ATTEMPTS);
+    snapshot();
+  }
+
+  void snapshot() {
     awaitAll(snapshotAll(), StopLimits.SNAPSHOTS);
   }
 

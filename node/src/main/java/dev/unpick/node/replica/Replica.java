@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -237,6 +238,14 @@ final class Replica implements LocalReplica, Whereabouts {
   /** Tells the others not to hand their leadership to this replica. */
   void announceStop() {
     stopping = true;
+  }
+
+  /** It blocks. One that is not running, or has no data yet, links nothing. */
+  void checkpointInto(Path target) {
+    RunningReplica current = running;
+    if (current != null && status().appliedIndex() > 0) {
+      var _ = current.checkpointInto(target).join();
+    }
   }
 
   CompletableFuture<Boolean> snapshot() {

@@ -15,10 +15,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import dev.unpick.model.topology.Upgrade;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the topology, and what the planner last found, into an operator's words. */
 public final class NodeListing {
+  private static final int NOTES_SHOWN = 5;
+
   private final ClusterTopology topology;
   private final List<GroupSpec> groups;
   private final @Nullable Outlook outlook;
@@ -52,7 +55,27 @@ public final class NodeListing {
         topology.nodes().stream().map(this::describe).toList(),
         moves,
         troubles(),
-        rollout == null ? null : Catalog.releaseName(rollout.release()));
+        rollout == null ? null : Catalog.releaseName(rollout.release()),
+        topology.upgrade() == null ? null : describe(topology.upgrade()));
+  }
+
+  private static NodeList.Upgrade describe(Upgrade upgrade) {
+    String stage =
+        switch (upgrade.stage()) {
+          case CHECKING -> "is being checked";
+          case RESTING -> "waits for the repair that is publishing. No other repair begins";
+          case SWITCHING -> "is switching the nodes";
+          case DONE -> "is done";
+          case FAILED -> "has failed, and changed nothing";
+          case CANCELLED -> "was cancelled, and changed nothing";
+        };
+    var text = new StringBuilder("The upgrade to " + upgrade.build() + " " + stage + ".");
+    upgrade.notes().stream().limit(NOTES_SHOWN).forEach(it -> text.append(" " + it + "."));
+    if (upgrade.notes().size() > NOTES_SHOWN) {
+      text.append(" And " + (upgrade.notes().size() - NOTES_SHOWN) + " more.");
+    }
+    return new NodeList.Upgrade(
+        upgrade.build(), word(upgrade.stage()), upgrade.isOpen(), text.toString());
   }
 
   private NodeList.Node describe(Member node) {

@@ -7,6 +7,7 @@ import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
 import java.util.Collections;
 import java.util.List;
+import dev.unpick.model.topology.Upgrade;
 import java.util.function.Predicate;
 
 /**
@@ -55,6 +56,17 @@ public final class NodeOrders {
     return state == Member.State.REMOVING && last != null && last.refusals().containsKey(name)
         ? next.withProposal(null)
         : next;
+  }
+
+  /** Its checks hold only for the build and the jars that they have seen. */
+  public static void requireNoUpgrade(ClusterTopology topology) {
+    Upgrade upgrade = topology.upgrade();
+    if (upgrade != null && upgrade.isOpen()) {
+      throw new RefusedException(
+          Problem.CONFLICT,
+          "The upgrade to %s is under way. Wait for it, or run `unpick upgrade --cancel`"
+              .formatted(upgrade.build()));
+    }
   }
 
   /**

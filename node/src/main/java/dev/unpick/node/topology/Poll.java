@@ -5,6 +5,7 @@ import dev.unpick.core.topology.NodeReport;
 import dev.unpick.core.topology.Outlook;
 import dev.unpick.model.topology.ClusterTopology;
 import java.util.List;
+import dev.unpick.core.topology.UpgradeReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,5 +24,6 @@ record Poll(
   record Answer(
       ClusterTopology.Stamp stamp,
       @Nullable ClusterTopology topology,
-      @Nullable NodeReport report) {}
+      @Nullable NodeReport report,
+      UpgradeReport upgrade) {}
 }

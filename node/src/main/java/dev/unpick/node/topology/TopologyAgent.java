@@ -27,6 +27,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import dev.unpick.core.topology.UpgradeReport;
+import dev.unpick.node.upgrade.LocalUpgrade;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -45,6 +47,7 @@ public final class TopologyAgent implements AutoCloseable {
 
   private final LocalTopology local;
   private final LocalRollout rollout;
+  private final LocalUpgrade upgrade;
   private final Groups groups;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -52,7 +55,8 @@ public final class TopologyAgent implements AutoCloseable {
   private volatile @Nullable Told told;
   private int turn;
 
-  public TopologyAgent(LocalTopology local, LocalRollout rollout, Groups groups) {
+  public TopologyAgent(LocalTopology local, LocalRollout rollout, LocalUpgrade upgrade, Groups groups) {
+    this.upgrade = upgrade;
     this.rollout = rollout;
     this.local = local;
     this.groups = groups;
@@ -82,6 +86,19 @@ public final class TopologyAgent implements AutoCloseable {
 
   public LocalRollout rollout() {
     return rollout;
+  }
+
+  public LocalUpgrade upgrade() {
+    return upgrade;
+  }
+
+  public boolean isPolled() {
+    return toldWithin(UNPOLLED_NANOS).isPresent();
+  }
+
+  /** It also brings the node up to this one's version of the topology. */
+  public CompletableFuture<UpgradeReport> askAboutUpgrade(String node) {
+    return askForLater(node).thenApply(Poll.Answer::upgrade);
   }
 
   /** Empty unless a controller has spoken lately. */
@@ -135,13 +152,13 @@ public final class TopologyAgent implements AutoCloseable {
   }
 
   private void announce() {
-    if (toldWithin(UNPOLLED_NANOS).isPresent()) {
+    if (isPolled()) {
       local.announcePeerPort();
     }
   }
 
   private void askNextPeer() {
-    if (toldWithin(UNPOLLED_NANOS).isEmpty()) {
+    if (!isPolled()) {
       List<NodeSpec> nodes = local.layout().nodes();
       var _ =
           askForLater(nodes.get(Math.floorMod(turn++, nodes.size())).name())
@@ -191,7 +208,8 @@ public final class TopologyAgent implements AutoCloseable {
     return new Poll.Answer(
         own,
         own.isAfter(poll.stamp()) ? state.topology() : null,
-        outlook == null ? null : report(state));
+        outlook == null ? null : report(state),
+        upgrade.report());
   }
 
   private NodeReport report(LocalTopology.State state) {

@@ -20,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import dev.unpick.core.topology.UpgradeReport;
+import dev.unpick.core.topology.UpgradePlanner;
+import dev.unpick.model.topology.Upgrade;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -93,6 +96,7 @@ final class TopologyController {
   private boolean isBusy() {
     ClusterTopology topology = local.current();
     return !topology.stamp().equals(last.topology().stamp())
+        || (topology.upgrade() != null && topology.upgrade().isOpen())
         || topology.groups().values().stream().anyMatch(it -> it.move() != null);
   }
 
@@ -103,7 +107,14 @@ final class TopologyController {
     }
     rounds++;
     ClusterTopology topology = local.current();
-    Map<String, NodeReport> reports = poll(topology);
+    var reports = new HashMap<String, NodeReport>();
+    var upgrades = new HashMap<String, UpgradeReport>();
+    poll(topology)
+        .forEach(
+            (node, answer) -> {
+              reports.put(node, Objects.requireNonNull(answer.report()));
+              upgrades.put(node, answer.upgrade());
+            });
     ReplicaPlanner.Plan plan = running.plan(topology, reports, elapsedMillis);
     if (plan.outlook().paused() && !last.outlook().paused()) {
       LOG.warn(
@@ -118,14 +129,23 @@ final class TopologyController {
           .groups()
           .forEach((group, after) -> log(group, topology.groups().get(group), after));
     }
+    Upgrade upgrade = topology.upgrade();
+    if (upgrade != null && topology.stamp().equals(local.current().stamp())) {
+      Upgrade next = new UpgradePlanner(topology, upgrade, reports, upgrades).next();
+      if (!next.equals(upgrade)
+          && local.saveAsNext(topology.withUpgrade(next), topology.stamp())
+          && next.stage() != upgrade.stage()) {
+        LOG.info("The upgrade to {} is now {} {}", next.build(), next.stage(), next.notes());
+      }
+    }
   }
 
   /**
    * It does not wait for a node that missed its last poll. If that answers, it counts next time.
    */
-  private Map<String, NodeReport> poll(ClusterTopology topology) {
+  private Map<String, Poll.Answer> poll(ClusterTopology topology) {
     List<MemberChange> changes = stillWanted(topology);
-    var awaited = new HashMap<String, CompletableFuture<Optional<NodeReport>>>();
+    var awaited = new HashMap<String, CompletableFuture<Optional<Poll.Answer>>>();
     for (NodeSpec node : local.layout().nodes()) {
       String name = node.name();
       ClusterTopology.Stamp known = answering.get(name);
@@ -140,9 +160,9 @@ final class TopologyController {
         awaited.put(name, report);
       }
     }
-    var reports = new HashMap<String, NodeReport>();
-    awaited.forEach((name, report) -> report.join().ifPresent(it -> reports.put(name, it)));
-    return reports;
+    var answers = new HashMap<String, Poll.Answer>();
+    awaited.forEach((name, answer) -> answer.join().ifPresent(it -> answers.put(name, it)));
+    return answers;
   }
 
   private List<MemberChange> stillWanted(ClusterTopology topology) {
@@ -154,13 +174,13 @@ final class TopologyController {
         .toList();
   }
 
-  private Optional<NodeReport> take(String node, Poll.@Nullable Answer answer) {
+  private Optional<Poll.Answer> take(String node, Poll.@Nullable Answer answer) {
     if (answer == null) {
       answering.remove(node);
       return Optional.empty();
     }
     answering.put(node, answer.stamp());
-    return Optional.ofNullable(answer.report());
+    return Optional.of(answer);
   }
 
   private static void log(int group, @Nullable Assignment before, Assignment after) {

@@ -103,7 +103,7 @@ public final class Coordinator implements Machine {
             topology::safeguards, repairStore, new LoneSpending(staging, () -> steppedAt));
     endorsements = new Endorsements(staging, topology::safeguards, repairStore);
     slots = new PlanSlots(repairStore);
-    scheduler = new Scheduler(staging, repairStore, second, slots);
+    scheduler = new Scheduler(staging, repairStore, second, slots, topology::holdsRepairs);
     outdated = new OutdatedPlans(repairStore);
     storedProgress = new StoredProgress(staging);
     trail = new AuditTrail(staging);
@@ -174,7 +174,7 @@ public final class Coordinator implements Machine {
               yield standing.record(note, now);
             }
             case AuditCommand audit -> trail.submit(audit, now);
-            case Command.SaveTopology save -> topology.save(save.topology(), save.basedOn());
+            case Command.SaveTopology save -> topology.save(save.topology(), save.basedOn(), this::isAtRest);
             case Query.ShowRepairWaits query ->
                 new Waits(catalog, repairStore, blocks, this::courseOf)
                     .answer(query, maintenance.expiry, now);
@@ -219,6 +219,12 @@ public final class Coordinator implements Machine {
         repairs.stream()
             .map(repair -> views.view(repair, views.shownRulings(repair, control), now))
             .toList());
+  }
+
+  /** Whether no partition is publishing a repair, or has yet to hear of one's end. */
+  private boolean isAtRest() {
+    return repairStore.active(repair -> repair.phase().isApplying()).isEmpty()
+        && reports.all(report -> report.lastDone() == repairStore.coordinatorState().lastDone);
   }
 
   private @Nullable RepairProgress courseOf(Repair repair) {

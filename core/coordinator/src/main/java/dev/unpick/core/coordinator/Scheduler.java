@@ -7,6 +7,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,11 @@ final class Scheduler {
   private final PlanSlots slots;
   private final Register<PlansTurn> plansTurn;
 
-  Scheduler(Staging staging, RepairStore repairStore, SecondApproval second, PlanSlots slots) {
+  /** For an upgrade. All are then only drafted, which holds their outside effects. */
+  private final BooleanSupplier isHeld;
+
+  Scheduler(Staging staging, RepairStore repairStore, SecondApproval second, PlanSlots slots, BooleanSupplier isHeld) {
+    this.isHeld = isHeld;
     this.slots = slots;
     this.second = second;
     this.repairStore = repairStore;
@@ -36,7 +41,11 @@ final class Scheduler {
    */
   void run() {
     Repair next = repairStore.applying();
-    if (next == null || isPlansTurn()) {
+    boolean rests = next != null && next.phase() == Phase.QUEUED && isHeld.getAsBoolean();
+    if (next == null || rests || isPlansTurn()) {
+      if (next != null && rests) {
+        repairStore.draft(next);
+      }
       List<Repair> plans = plans();
       plans.forEach(repairStore::draft);
       repairStore.keepDrafts(repair -> repair.equals(next) || plans.contains(repair));

@@ -203,7 +203,7 @@ final class ModelCluster {
     return members.stream().filter(this::isUp).count() > members.size() / 2;
   }
 
-  private Map<String, NodeReport> reports(long hash) {
+  Map<String, NodeReport> reports(long hash) {
     List<String> up =
         Stream.concat(file.nodes().stream(), topology.nodes().stream())
             .map(Member::name)

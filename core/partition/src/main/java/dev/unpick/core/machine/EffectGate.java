@@ -114,7 +114,7 @@ final class EffectGate implements Gate {
     if (!hasHeard()) {
       return Obstacle.COORDINATOR;
     }
-    if (deployment != 0 && !runsDeployment.test(deployment)) {
+    if (!runsDeployment.test(deployment)) {
       return Obstacle.DEPLOYMENT;
     }
     return lastRestore.holdsEffects() ? Obstacle.RESTORE : null;

@@ -7,6 +7,8 @@ import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
+import dev.unpick.model.topology.Upgrade;
+import java.util.function.BooleanSupplier;
 import dev.unpick.model.topology.Safeguards;
 
 /** The coordinator's copy of the topology. Of two changes to one version, the first holds. */
@@ -41,9 +43,29 @@ public final class TopologyStore {
     return rollout == null ? 0 : rollout.serial();
   }
 
-  public Reply save(ClusterTopology offered, ClusterTopology.Stamp basedOn) {
+  /** Whether no repair may begin to publish, since the nodes are about to switch builds. */
+  public boolean holdsRepairs() {
+    Upgrade upgrade = stored.get().upgrade();
+    return upgrade != null && upgrade.holdsRepairs();
+  }
+
+  /**
+   * @param areRepairsAtRest an upgrade is decided only if they are
+   */
+  public Reply save(
+      ClusterTopology offered, ClusterTopology.Stamp basedOn, BooleanSupplier areRepairsAtRest) {
     ClusterTopology.Stamp latest = stored.get().stamp();
-    if (offered.stamp().isAfter(latest) && !latest.isAfter(basedOn)) {
+    Upgrade before = stored.get().upgrade();
+    Upgrade after = offered.upgrade();
+    boolean decides =
+        before != null
+            && before.stage() == Upgrade.Stage.RESTING
+            && after != null
+            && after.stage() == Upgrade.Stage.SWITCHING
+            && latest.equals(basedOn);
+    if (offered.stamp().isAfter(latest)
+        && !latest.isAfter(basedOn)
+        && (!decides || areRepairsAtRest.getAsBoolean())) {
       stored.set(offered);
     }
     return new Reply.StoredTopology(stored.get());
