@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import com.fasterxml.jackson.databind.JsonNode;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and checks a cluster file. It touches nothing else. */
@@ -182,6 +183,28 @@ public final class ClusterFile {
         lists.size() == 1 || lists.stream().allMatch(nodes -> nodes.size() == 1),
         "the placement of the coordinator must have one list of nodes");
     return lists.stream().flatMap(List::stream).toList();
+  }
+
+  /**
+   * A cluster of several machines is meant to grow, and a service's count can never change.
+   *
+   * @param known how many of its services have run already
+   */
+  public static void requireCounts(Cluster cluster, int known) {
+    if (cluster.isLocal() || cluster.services().size() <= known) {
+      return;
+    }
+    JsonNode file = PlainYaml.tree(cluster.source());
+    for (int index = known; index < cluster.services().size(); index++) {
+      JsonNode service = file.path("services").path(index);
+      check(
+          file.hasNonNull("partitions")
+              || service.hasNonNull("partitions")
+              || service.path("attached").asBoolean(),
+          "the new service %s must name its `partitions`, since their number can never change."
+              + " 16 suit most",
+          cluster.services().get(index).name());
+    }
   }
 
   private static int partitions(Document document, Document.Service service) {

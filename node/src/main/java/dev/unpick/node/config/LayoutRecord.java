@@ -251,6 +251,7 @@ public record LayoutRecord(
         node,
         cluster);
     checkServices(next);
+    ClusterFile.requireCounts(next, services.size());
     Map<Integer, Assignment> managed = managedGroups(next, self);
     List<GroupSpec> inUse =
         next.groups().stream().limit(replicas.size()).filter(it -> !next.isRolledBack(it)).toList();

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
+import dev.unpick.node.config.ClusterFile;
 import java.util.function.Supplier;
 
 /** Changes to which nodes hold a group. Each answers with how the group's replicas then stand. */
@@ -107,6 +108,7 @@ final class AdminRoutes {
   }
 
   private Replicas found(Exchange exchange) {
+    ClusterFile.requireCounts(cluster.get(), 0);
     audit.admit(exchange, exchange.body(Orders.Move.class).reason(), "found", cluster.get().name());
     await(groups.found());
     return survey(cluster.get().groups().getFirst());

@@ -242,7 +242,7 @@ final class MachineDriver {
     undrained = true;
   }
 
-  private boolean isRepairing(long nowNanos) {
+  boolean isRepairing(long nowNanos) {
     return nowNanos - lastSliceNanos < IDLE_AFTER_NANOS;
   }
 

@@ -162,6 +162,22 @@ class ClusterFileTest {
   }
 
   @Test
+  void onSeveralMachinesANewServiceNamesItsCount_andAnOldOneNeedNot() throws IOException {
+    String yaml = "name: shop\nreplicas: 1\nnodes: [{name: a, host: a.example, port: 7100}]\n";
+    Cluster before = read(yaml + "services: [{name: orders}]");
+    NodeSpec node = before.nodeOrThrow("a");
+    LayoutRecord.save(before, node);
+    LayoutRecord.verify(before, node);
+    Cluster unnamed = read(yaml + "services: [{name: orders}, {name: stock}]");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> LayoutRecord.verify(unnamed, node))
+        .withMessageContaining("the new service stock must name its `partitions`");
+    LayoutRecord.verify(
+        read(yaml + "services: [{name: orders}, {name: stock, partitions: 1}]"), node);
+  }
+
+  @Test
   void aLaterReleasesLayoutIsRefusedWhateverElseItHolds() throws IOException {
     Cluster cluster = read(USUAL);
     NodeSpec node = cluster.nodeOrThrow("n1");
