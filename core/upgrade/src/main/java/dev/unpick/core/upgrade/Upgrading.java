@@ -10,6 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +27,10 @@ final class Upgrading implements Machine {
   private final Map<Long, Command> waiting = new LinkedHashMap<>();
 
   private long lastNow;
-  private long lineage;
-  private long partedMicros;
-  private @Nullable GossipPeers peers;
+
+  /** What the host has told this machine at its opening, and must tell the next. */
+  private final List<Consumer<Machine>> briefing = new ArrayList<>();
+
   private @Nullable Machine machine;
 
   Upgrading(Staging conversion, LongFunction<Machine> openAt) {
@@ -36,13 +40,34 @@ final class Upgrading implements Machine {
 
   @Override
   public void resumed(long lineage, long partedMicros, long now) {
-    this.lineage = lineage;
-    this.partedMicros = partedMicros;
+    briefing.add(next -> next.resumed(lineage, partedMicros, lastNow));
+  }
+
+  @Override
+  public void rebooted() {
+    briefing.add(Machine::rebooted);
+  }
+
+  @Override
+  public void checkDeploymentsWith(LongPredicate runs) {
+    briefing.add(next -> next.checkDeploymentsWith(runs));
   }
 
   @Override
   public void gossipWith(GossipPeers peers) {
-    this.peers = peers;
+    briefing.add(next -> next.gossipWith(peers));
+  }
+
+  @Override
+  public boolean awaitsActivation() {
+    return machine != null && machine.awaitsActivation();
+  }
+
+  @Override
+  public void activate(long now) {
+    if (machine != null) {
+      machine.activate(now);
+    }
   }
 
   @Override
@@ -99,10 +124,7 @@ final class Upgrading implements Machine {
     if (machine == null) {
       Machine opened = openAt.apply(lastNow);
       machine = opened;
-      opened.resumed(lineage, partedMicros, lastNow);
-      if (peers != null) {
-        opened.gossipWith(peers);
-      }
+      briefing.forEach(it -> it.accept(opened));
       waiting.forEach((ticket, command) -> opened.submit(ticket, command, lastNow));
       waiting.clear();
     } else {
