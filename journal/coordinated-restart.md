@@ -1,0 +1,36 @@
+# Upgrading by one coordinated restart
+
+## The problem
+
+Up to 0.6.0 an upgrade was a full stop by hand. Nobody knew beforehand whether the new release would start, and clients failed for as long as the operator took.
+The target: under 25,000 writes a second no write fails, and none waits over 10 s.
+
+## Not built: two releases side by side
+
+A study of 0.6.0 listed what keeps two releases apart: the handshake, about 30 strict JSON codecs, reports and directives that have no version and are partly stored, and stores that the first new leader converts.
+Drafts and replay rules have no version either, so two leaders could judge one repair by different rules. It put a cluster version with gated writes at 1,200 lines, and from then on every change to the live path, the outbox or a report
+would need two forms for a release. What that buys is a pause of some seconds, a few times a year, which clients already retry through. FoundationDB and TigerBeetle also switch together.
+
+## Not built: splitting a partition
+
+A partition's number is in positions, receipts, remote reads, index terms, serial numbers and the order of calls. Every repair would have to follow history across a split, and it would not help a hot key.
+So a leader whose thread is 70% busy for five minutes says so, and says whether one key has half of its last actions (`Saturation`). It reads those from the store, so the live path pays only two readings of the clock a turn.
+And on several machines a new service must name its count.
+
+## Decisions
+
+| Question | Chosen | Against the others |
+|---|---|---|
+| Who says what runs | The order has a name. The machine's owner fills `builds/`, beside the cluster file | A path or an upload would let an operator's token run any program. Installing in place would make every crash before the order an upgrade of one node |
+| How a node changes builds | `execv`, with the command that the new build's check has printed | An exit needs a service manager, and `unpick up` has none. A child process would outlive systemd's idea of the node |
+| What a later start runs | The earlier build finds `upgraded.json`, and hands over | Otherwise a crash before the owner's last step brings back a node that cannot link. It names the builds that it replaces, so a still later one is not sent back |
+| Where the state is | In the topology, which is stored by the coordinator and gossiped | Each step is then a compare-and-set, so a cancellation and the decision exclude each other, and a new coordinator needs no memory |
+| Plans' drafts | They stay, and approved repairs are only drafted while it rests | The study dropped them, and then had to keep their holds. Every release must open drafts anyway, since nodes can be killed with one |
+| How a node stops | As in a crash, after a snapshot | A planned stop hands leaderships to nodes that are stopping too |
+| Outside effects | No leader starts one after the decision. Nodes wait for each other's last outcomes, and serve writes meanwhile | Any attempt that is open at the switch is `outcome-unknown`. Closing the connectors is not enough: the outbox would go on committing attempts |
+| A node that misses the decision | It asks its peers' `/health/live` | It may be unable to link with them, and nothing can decide while it is known to be away |
+| A node that is down earlier | The upgrade waits, and lets repairs go on | A time limit would fail upgrades behind a long repair. Switching without it would leave its stores unchecked |
+
+The check converts and opens hard-linked checkpoints of the node's stores. It does not read the Raft logs, or the jars of earlier deployments.
+
+On the way we found that the machine which converts a store passed only some of its host's words on. The first leader after any upgrade checked no deployments, and activated no jars.
