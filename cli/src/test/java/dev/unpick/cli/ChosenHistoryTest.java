@@ -24,6 +24,10 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Table;
+import dev.unpick.sdk.Field;
 import org.junit.jupiter.api.Timeout;
 
 /** What a fork's losing side has sent and issued still counts after the choice. */
@@ -31,6 +35,8 @@ import org.junit.jupiter.api.Timeout;
 class ChosenHistoryTest extends InProcessCafe {
   public record Sum(String to, long cents) {}
 
+  private static final Table BOOKS = Table.of("pay", "books");
+  private static final Field<Long> BOOKED = BOOKS.counter("sum");
   private static final Endpoint<Sum> BANK = endpoint("bank");
   private static final EffectKind<Sum> WIRE =
       EffectKind.into(BANK, "wire").reversedBy(sum -> new Sum(sum.to, -sum.cents));
@@ -40,16 +46,19 @@ class ChosenHistoryTest extends InProcessCafe {
   private volatile boolean refusesRefunds;
   private final Service service =
       Service.named("pay")
+          .tables(BOOKS)
           .effect(WIRE)
-          .handler(Handler.of(BANK, 1, (_, sum) -> book(sum)).internal())
+          .handler(Handler.of(BANK, 1, this::book).internal())
           .handler(Handler.of(endpoint("wire"), 1, (it, sum) -> it.effect("w", WIRE, sum.to, sum)))
           .handler(Handler.answering(endpoint("number"), 1, (it, _) -> it.serial("bills", "n")))
           .build();
 
-  private void book(Sum sum) {
+  private void book(Context context, Sum sum) {
     if (refusesRefunds && sum.cents < 0) {
       throw new Rejection("No refunds today");
     }
+    Row account = context.row(BOOKS, sum.to);
+    (account.exists() ? account : account.insert()).add(BOOKED, sum.cents);
     wired.add(sum.cents);
   }
 
@@ -198,7 +207,8 @@ class ChosenHistoryTest extends InProcessCafe {
     up("n3");
     choose("n2", "n3");
 
-    assertThat(wired).containsExactly(500L, -500L, -500L);
+    // The queue also has the runs that a change of leaders has dropped.
+    assertThat(repeat("get", "pay.books", "payee500").json().findValue("sum").asLong()).isZero();
     assertThat(dropped(1)).contains("\"reference\":\"payee500\"");
   }
 
