@@ -43,3 +43,10 @@ Otherwise it bounds the stores' word from both sides, so no other repair's revoc
 
 `why` ended at "a resume may have lost earlier work" for an action that a redo had cancelled (seeds 219, 761319726065 and 761319728931). If the repair that was publishing carried the redo, it named that one's order, which was about somebody else.
 A repair's view now lists what it has redone, and `why` names the last of those orders that is about the action.
+
+## A plan that takes a lost number
+
+A resumed coordinator takes orders before any partition has reported, so a new plan can get the number of a lost repair. Found by reading, and then shown by `aPlanThatTakesItsNumberNeitherPaysForItNorIsApproved`:
+
+- If a partition reported that number as withheld, the plan was approved in its place, and published though nobody had applied it. Now only a plan that both histories share is.
+- Otherwise the lost repair's claims were granted on the plan, which has no limit yet. Now they wait until it is applied or discarded.

@@ -16,6 +16,7 @@ import dev.unpick.cli.cluster.SecretsCommand;
 import dev.unpick.cli.cluster.StatusCommand;
 import dev.unpick.cli.cluster.TokenCommand;
 import dev.unpick.cli.cluster.UpCommand;
+import dev.unpick.cli.cluster.UpgradeCommand;
 import dev.unpick.cli.cluster.WebhooksCommand;
 import dev.unpick.cli.data.ActivityCommand;
 import dev.unpick.cli.data.CallCommand;
@@ -49,7 +50,6 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.ScopeType;
-import dev.unpick.cli.cluster.UpgradeCommand;
 import picocli.CommandLine.TypeConversionException;
 
 /** The {@code unpick} command. */

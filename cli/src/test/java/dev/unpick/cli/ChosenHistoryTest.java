@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.node.Node;
 import dev.unpick.node.config.ClusterFile;
+import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Rejection;
+import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,10 +28,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import dev.unpick.sdk.Context;
-import dev.unpick.sdk.Row;
-import dev.unpick.sdk.Table;
-import dev.unpick.sdk.Field;
 import org.junit.jupiter.api.Timeout;
 
 /** What a fork's losing side has sent and issued still counts after the choice. */

@@ -44,8 +44,11 @@ class UpgradeCommandTest {
   void up() throws Exception {
     home = System.setProperty("user.home", folder.toString());
     Path classes = Path.of(Cafe.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-    var text = new StringBuilder("name: cafe\ntls: true\nservices: [{name: cafe, partitions: 2}]\n");
-    text.append(InProcessCafe.BACKUP.replace(".", Files.createDirectory(folder.resolve("backup")).toString()));
+    var text =
+        new StringBuilder("name: cafe\ntls: true\nservices: [{name: cafe, partitions: 2}]\n");
+    text.append(
+        InProcessCafe.BACKUP.replace(
+            ".", Files.createDirectory(folder.resolve("backup")).toString()));
     text.append("jars: [{path: '").append(classes).append("'}]\nnodes:\n");
     for (int node = 1; node <= 3; node++) {
       text.append(
@@ -67,7 +70,13 @@ class UpgradeCommandTest {
   @Test
   void whatIsRefusedFailsOrIsCancelledChangesNothing() throws Exception {
     String token = ok("token", "pat", "--role=on-call").get("token").asText();
-    assertThat(run("upgrade", "next", "--reason=Mine", "--token-file=" + Files.writeString(folder.resolve("pat"), token)).out())
+    assertThat(
+            run(
+                    "upgrade",
+                    "next",
+                    "--reason=Mine",
+                    "--token-file=" + Files.writeString(folder.resolve("pat"), token))
+                .out())
         .contains("forbidden");
     assertThat(run("upgrade", "../builds/next", "--reason=A path").out()).contains("It is no path");
     assertThat(run("upgrade", "absent", "--reason=A slip").out()).contains("cannot be run");
@@ -106,7 +115,8 @@ class UpgradeCommandTest {
             () ->
                 Stream.generate(isOver::get)
                     .takeWhile(over -> !over)
-                    .mapToLong(_ -> ok("call", "cafe.order", order("bob"), "--as=clerk") == null ? 0 : 10)
+                    .mapToLong(
+                        _ -> ok("call", "cafe.order", order("bob"), "--as=clerk") == null ? 0 : 10)
                     .sum(),
             Thread::startVirtualThread);
 

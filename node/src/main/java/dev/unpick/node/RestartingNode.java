@@ -1,13 +1,13 @@
 package dev.unpick.node;
 
+import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.services.Fuel;
+import dev.unpick.node.upgrade.LastSwitch;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.slf4j.Logger;
-import dev.unpick.node.config.Cluster;
-import dev.unpick.node.upgrade.LastSwitch;
 import java.util.List;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -76,7 +76,8 @@ final class RestartingNode implements AutoCloseable {
         started
             .switchDue()
             .thenAccept(
-                command -> Thread.ofPlatform().name("switch").start(() -> switchUnlessClosed(command)));
+                command ->
+                    Thread.ofPlatform().name("switch").start(() -> switchUnlessClosed(command)));
     if (drills) {
       started.startDrill(Fuel::refill);
     }

@@ -14,6 +14,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.sdk.Endpoint;
@@ -28,8 +29,8 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import dev.unpick.model.store.Tables;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinator loses a repair before any partition has heard of its end. */
 final class LostEndsTest {
@@ -110,6 +111,47 @@ final class LostEndsTest {
     lose(repair, Moment.WHEN_IT_IS_SHOWN_AS_DONE, point);
 
     assertThat(inForce("idler")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPlanThatTakesItsNumberNeitherPaysForItNorIsApproved(boolean wasWithheld) {
+    shop.sell("bot", "P");
+    shop.sell("other", "2");
+    Group.Point point = shop.coordinator.point();
+    shop.ledger.holdRepair(true);
+    RepairView repair = startPlanning("bot");
+    unpick.order(new Control.Apply(unpick.author(), repair.id(), wasWithheld ? 0L : 1L));
+    shop.ledger.holdRepair(false);
+    if (wasWithheld) {
+      unpick.advance(Duration.ofSeconds(2));
+    } else {
+      unpick.cluster().timeline().runUntil(() -> isDone(unpick, repair), Duration.ofSeconds(9));
+    }
+    unpick.cluster().partitions().forEach(partition -> partition.stop(0));
+    loseWhen(unpick, () -> true, point);
+    RepairView namesake = startPlanning("other");
+    assertThat(namesake.id()).isEqualTo(repair.id());
+
+    unpick.cluster().partitions().forEach(Group::start);
+    unpick.advance(Duration.ofSeconds(5));
+
+    assertBothHold("ab2");
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1);
+    unpick.discard(namesake);
+    for (int round = 0; round < 2; round++) {
+      unpick.advance(Duration.ofSeconds(5));
+      unpick.repairs().stream()
+          .filter(it -> it.state() == RepairView.State.NEEDS_APPROVAL)
+          .forEach(it -> unpick.order(new Control.Apply(unpick.author(), it.id(), 1L)));
+    }
+    assertBothHold("ab2");
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
+  }
+
+  private RepairView startPlanning(String principal) {
+    var all = List.of(new Ruling.Revoke(principal, 0, Long.MAX_VALUE));
+    return unpick.order(new Control.Revoke(unpick.author(), all, false));
   }
 
   @Test

@@ -6,7 +6,9 @@ import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.ReasonOption;
 import dev.unpick.client.wire.NodeList;
+import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.local.Joining;
+import dev.unpick.node.upgrade.BuildCheck;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
@@ -22,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import dev.unpick.node.upgrade.BuildCheck;
-import dev.unpick.node.config.ClusterFile;
 import picocli.CommandLine.Parameters;
 
 /** The subcommands of {@code unpick node}. */

@@ -79,7 +79,8 @@ public final class RestartCommand extends ConnectedCommand {
     if (!LocalNode.LINK_VERSION.equals(runningNode.path("linkVersion").asText())) {
       throw new CommandFailure(
           "No node was restarted, because this release cannot link with the one that is running."
-              + " Use `unpick upgrade`. From 0.6.0 or earlier, stop every node with `unpick down`, and then start them all on this release");
+              + " Use `unpick upgrade`. From 0.6.0 or earlier, stop every node with `unpick down`,"
+              + " and then start them all on this release");
     }
   }
 

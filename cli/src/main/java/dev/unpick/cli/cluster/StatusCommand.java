@@ -5,6 +5,7 @@ import static dev.unpick.client.UnpickClient.await;
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.client.wire.NodeList;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Backlogs;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import dev.unpick.client.wire.NodeList;
 import picocli.CommandLine.Command;
 
 /** {@code unpick status}. */

@@ -5,6 +5,7 @@ import dev.unpick.client.wire.Orders;
 import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.replica.Choice;
 import dev.unpick.node.replica.Groups;
@@ -16,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
-import dev.unpick.node.config.ClusterFile;
 import java.util.function.Supplier;
 
 /** Changes to which nodes hold a group. Each answers with how the group's replicas then stand. */

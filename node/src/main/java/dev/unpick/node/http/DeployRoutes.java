@@ -15,6 +15,7 @@ import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.topology.KeyedOrder;
 import dev.unpick.node.topology.LocalTopology;
 import dev.unpick.node.topology.NodeListing;
+import dev.unpick.node.topology.NodeOrders;
 import dev.unpick.node.topology.TopologyAgent;
 import dev.unpick.sdk.Service;
 import java.io.IOException;
@@ -24,7 +25,6 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import dev.unpick.node.topology.NodeOrders;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**

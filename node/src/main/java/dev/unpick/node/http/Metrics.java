@@ -34,8 +34,8 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.HdrHistogram.Histogram;
 import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
 /** What a node counts. No label names a principal, a row or an effect. Thread-safe. */
@@ -165,8 +165,7 @@ final class Metrics {
         .register(registry);
     Gauge.builder(
             "unpick.upgrading",
-            () ->
-                Stream.ofNullable(listing.get().list().upgrade()).filter(it -> it.open()).count())
+            () -> Stream.ofNullable(listing.get().list().upgrade()).filter(it -> it.open()).count())
         .description("1 while an upgrade of Unpick is under way")
         .register(registry);
     Gauge.builder("unpick.topology.blocked", () -> listing.get().isBlocked() ? 1 : 0)

@@ -43,7 +43,8 @@ record UpgradeRoutes(TopologyAgent agent, AuditRoutes audit) {
 
   private NodeList cancel(Exchange exchange) throws IOException {
     String reason = exchange.body(Orders.Move.class).reason();
-    return NodeRoutes.order(agent, audit, exchange, reason, "cancel-upgrade", "", UpgradeRoutes::cancelled);
+    return NodeRoutes.order(
+        agent, audit, exchange, reason, "cancel-upgrade", "", UpgradeRoutes::cancelled);
   }
 
   private static ClusterTopology cancelled(ClusterTopology topology) {

@@ -60,7 +60,8 @@ public final class HealthProbe {
     connection.setReadTimeout(timeoutMillis);
     try {
       return new Answer(
-          connection.getResponseCode(), connection.getHeaderField(ClusterStatus.NAME_HEADER),
+          connection.getResponseCode(),
+          connection.getHeaderField(ClusterStatus.NAME_HEADER),
           connection.getHeaderFieldLong(ClusterStatus.UPGRADE_HEADER, 0));
     } finally {
       connection.disconnect();

@@ -15,6 +15,7 @@ import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.Links;
 import dev.unpick.replication.link.PeerClocks;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -22,13 +23,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Every group of the cluster, as seen from one node. Any thread may call it, and only opening,
- * closing and what says so block. Futures complete on a replica's or the network's thread, so move to your own
- * before doing any work.
+ * closing and what says so block. Futures complete on a replica's or the network's thread, so move
+ * to your own before doing any work.
  */
 public interface Groups extends AutoCloseable {
   /**
@@ -126,6 +126,7 @@ public interface Groups extends AutoCloseable {
 
   /** The same disk, with what history takes of it and will. */
   ClusterStatus.Disk diskOutlook();
+
   /** Links a checkpoint of each running replica into a folder, as in a data folder. It blocks. */
   void checkpointInto(Path folder);
 

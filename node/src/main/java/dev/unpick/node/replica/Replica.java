@@ -15,6 +15,7 @@ import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Whereabouts;
 import dev.unpick.storage.history.Part;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +26,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
 /**

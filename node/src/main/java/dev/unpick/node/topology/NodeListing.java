@@ -8,6 +8,7 @@ import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
 import dev.unpick.model.topology.Rollout;
+import dev.unpick.model.topology.Upgrade;
 import dev.unpick.node.config.GroupSpec;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import dev.unpick.model.topology.Upgrade;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the topology, and what the planner last found, into an operator's words. */

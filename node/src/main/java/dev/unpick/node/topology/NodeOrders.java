@@ -5,9 +5,9 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
+import dev.unpick.model.topology.Upgrade;
 import java.util.Collections;
 import java.util.List;
-import dev.unpick.model.topology.Upgrade;
 import java.util.function.Predicate;
 
 /**

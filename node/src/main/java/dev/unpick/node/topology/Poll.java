@@ -3,9 +3,9 @@ package dev.unpick.node.topology;
 import dev.unpick.core.topology.MemberChange;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.core.topology.Outlook;
+import dev.unpick.core.topology.UpgradeReport;
 import dev.unpick.model.topology.ClusterTopology;
 import java.util.List;
-import dev.unpick.core.topology.UpgradeReport;
 import org.jspecify.annotations.Nullable;
 
 /**

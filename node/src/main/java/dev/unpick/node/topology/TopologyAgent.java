@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.core.topology.Outlook;
+import dev.unpick.core.topology.UpgradeReport;
 import dev.unpick.model.Json;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Safeguards;
@@ -12,6 +13,7 @@ import dev.unpick.node.deploy.LocalRollout;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.PeriodicTasks;
 import dev.unpick.node.replica.ReplicaStatus;
+import dev.unpick.node.upgrade.LocalUpgrade;
 import dev.unpick.replication.link.Lane;
 import java.time.Duration;
 import java.util.List;
@@ -27,8 +29,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import dev.unpick.core.topology.UpgradeReport;
-import dev.unpick.node.upgrade.LocalUpgrade;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -55,7 +55,8 @@ public final class TopologyAgent implements AutoCloseable {
   private volatile @Nullable Told told;
   private int turn;
 
-  public TopologyAgent(LocalTopology local, LocalRollout rollout, LocalUpgrade upgrade, Groups groups) {
+  public TopologyAgent(
+      LocalTopology local, LocalRollout rollout, LocalUpgrade upgrade, Groups groups) {
     this.upgrade = upgrade;
     this.rollout = rollout;
     this.local = local;

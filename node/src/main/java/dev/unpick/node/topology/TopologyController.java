@@ -5,9 +5,12 @@ import dev.unpick.core.topology.MemberChange;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.core.topology.Outlook;
 import dev.unpick.core.topology.ReplicaPlanner;
+import dev.unpick.core.topology.UpgradePlanner;
+import dev.unpick.core.topology.UpgradeReport;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Upgrade;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
 import java.time.Duration;
@@ -20,9 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import dev.unpick.core.topology.UpgradeReport;
-import dev.unpick.core.topology.UpgradePlanner;
-import dev.unpick.model.topology.Upgrade;
 import org.slf4j.LoggerFactory;
 
 /**

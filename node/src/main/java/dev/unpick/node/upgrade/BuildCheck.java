@@ -42,6 +42,8 @@ public final class BuildCheck {
   public record Passed(String digest, List<String> command) {}
 
   /**
+   * Makes the checks of a start, and rehearses one.
+   *
    * @param stores a folder of the node's checkpoints, in which copies may be made
    * @throws IllegalArgumentException naming why it could not
    */

@@ -68,7 +68,8 @@ public record InstalledBuild(Cluster cluster, String name) {
    * @param stores null to leave them out
    * @throws IllegalArgumentException naming why it could not run the node
    */
-  BuildCheck.Passed check(NodeSpec node, @Nullable Path stores) throws IOException, InterruptedException {
+  BuildCheck.Passed check(NodeSpec node, @Nullable Path stores)
+      throws IOException, InterruptedException {
     require();
     var command = new ArrayList<>(stores == null ? List.<String>of() : List.of("nice", "-n", "4"));
     command.addAll(
@@ -83,7 +84,8 @@ public record InstalledBuild(Cluster cluster, String name) {
     try {
       process.getOutputStream().close();
       if (!process.waitFor(PATIENCE)) {
-        throw new IllegalArgumentException("Its check has not ended in " + PATIENCE.toMinutes() + " minutes");
+        throw new IllegalArgumentException(
+            "Its check has not ended in " + PATIENCE.toMinutes() + " minutes");
       }
     } finally {
       process.descendants().forEach(ProcessHandle::destroyForcibly);

@@ -48,7 +48,11 @@ final class Accounts {
                 return;
               }
               // A call that runs as a repair has corrected it can claim before that one ends.
-              if ((payer.isWithheld() && (payer.phase().isStopped() || payer.hasUnansweredStop()))
+              // One that has yet to publish has only the number of a lost repair that had.
+              if ((payer.phase().isOpen()
+                      && payer.createdMicros <= repairStore.coordinatorState().wentBackMicros)
+                  || (payer.isWithheld()
+                      && (payer.phase().isStopped() || payer.hasUnansweredStop()))
                   || request.askers.stream()
                       .anyMatch(it -> repairStore.is(it, Phase::isApplying))) {
                 waiting.addAll(request.askers);

@@ -174,7 +174,8 @@ public final class Coordinator implements Machine {
               yield standing.record(note, now);
             }
             case AuditCommand audit -> trail.submit(audit, now);
-            case Command.SaveTopology save -> topology.save(save.topology(), save.basedOn(), this::isAtRest);
+            case Command.SaveTopology save ->
+                topology.save(save.topology(), save.basedOn(), this::isAtRest);
             case Query.ShowRepairWaits query ->
                 new Waits(catalog, repairStore, blocks, this::courseOf)
                     .answer(query, maintenance.expiry, now);

@@ -57,7 +57,7 @@ final class LostOrders {
         .filter(Report.Progress::applying)
         .forEach(draft -> publishing.add(draft.epoch()));
     boolean published = theirs.lastDone() > repairStore.coordinatorState().lastDone;
-    report.withheld().forEach(this::keepWithheld);
+    report.withheld().forEach(id -> keepWithheld(id, common));
     letGo.addAll(
         repairStore.active(
             it ->
@@ -164,8 +164,11 @@ final class LostOrders {
   }
 
   /** Its limit may be lost, and its effects can no longer be counted, so a person must look. */
-  private void keepWithheld(long id) {
+  private void keepWithheld(long id, LeaderTerms.Issued common) {
     Repair repair = repairStore.find(id);
+    if (repair != null && repair.phase() == Phase.PLAN && id > common.lastRepair()) {
+      return; // It may only have taken the number of the one that was approved.
+    }
     if (repair != null && repair.phase() == Phase.DONE) {
       repairStore.move(repair, Phase.WITHHELD);
     } else if (repair != null && repair.phase().isOpen() && !repair.phase().isStopped()) {

@@ -6,8 +6,8 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,12 @@ final class Scheduler {
   /** For an upgrade. All are then only drafted, which holds their outside effects. */
   private final BooleanSupplier isHeld;
 
-  Scheduler(Staging staging, RepairStore repairStore, SecondApproval second, PlanSlots slots, BooleanSupplier isHeld) {
+  Scheduler(
+      Staging staging,
+      RepairStore repairStore,
+      SecondApproval second,
+      PlanSlots slots,
+      BooleanSupplier isHeld) {
     this.isHeld = isHeld;
     this.slots = slots;
     this.second = second;

@@ -7,9 +7,9 @@ import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.topology.Upgrade;
 import java.util.function.BooleanSupplier;
-import dev.unpick.model.topology.Safeguards;
 
 /** The coordinator's copy of the topology. Of two changes to one version, the first holds. */
 public final class TopologyStore {
@@ -49,9 +49,7 @@ public final class TopologyStore {
     return upgrade != null && upgrade.holdsRepairs();
   }
 
-  /**
-   * @param areRepairsAtRest an upgrade is decided only if they are
-   */
+  /** An upgrade is decided only while repairs are at rest. */
   public Reply save(
       ClusterTopology offered, ClusterTopology.Stamp basedOn, BooleanSupplier areRepairsAtRest) {
     ClusterTopology.Stamp latest = stored.get().stamp();

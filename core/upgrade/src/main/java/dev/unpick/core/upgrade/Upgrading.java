@@ -6,12 +6,12 @@ import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Command;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongFunction;
-import java.util.ArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
