@@ -252,7 +252,8 @@ final class Calls {
       return null;
     }
     Sent first = waiting.getFirst();
-    if (!sent.equals(first)) {
+    // A lost action's call ran in a history without those of a replaced leader's last actions.
+    if (!sent.equals(first) && (lost == null || !lost.has(sent.parent))) {
       findings.add(
           BROKEN_CALL, 1, () -> action + " overtook " + first.call + " of " + first.parent);
     }
