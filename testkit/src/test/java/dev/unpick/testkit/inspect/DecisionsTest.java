@@ -85,6 +85,23 @@ class DecisionsTest {
   }
 
   @Test
+  void aRepeatSaysWhatDidNotFit_alsoOnceTheFirstTryIsPublished() {
+    remarks(90);
+    test.revoke("pricer");
+    DecisionOrder order =
+        DecisionOrder.ofGroup("replace", "fix", NOTES)
+            .asSeen(inspector.decisionGroups(DecisionFilter.OPEN).getFirst().seen())
+            .withInput(json("{\"fields\":{\"note\":\"%s\"}}".formatted("x".repeat(50_000))))
+            .withKey("once");
+
+    Decided first = decide(inspector, order);
+
+    assertThat(first.remaining()).isPositive();
+    assertThat(inspector.decide(order))
+        .isEqualTo(new Decided(0, first.repair(), first.remaining(), true));
+  }
+
+  @Test
   void eachChoiceTakesEffectAndRaisesTheStatusInTheFirstRepair() {
     List<ActionId> ids = remarks(4);
     long repair = test.revoke("pricer").id();

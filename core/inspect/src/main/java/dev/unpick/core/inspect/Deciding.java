@@ -58,6 +58,9 @@ final class Deciding {
   /** The members of the group that the order leaves out. */
   private List<String> spared = List.of();
 
+  /** What is left of a group that has changed, as it does when an earlier try is published. */
+  private long leftOver;
+
   Deciding(Partitions partitions, DecisionInbox inbox, DecisionOrder order) {
     this.partitions = partitions;
     this.inbox = inbox;
@@ -204,9 +207,12 @@ final class Deciding {
     if (order.seen() == null) {
       return members.values().stream().flatMap(List::stream).toList();
     }
-    List<Query.Open> shown =
-        Objects.requireNonNullElse(
-            Shown.parse(order.seen()).among(members, inbox.viewer), List.of());
+    Shown seen = Shown.parse(order.seen());
+    List<Query.Open> shown = seen.among(members, inbox.viewer);
+    if (shown == null) {
+      leftOver = seen.countAmong(members);
+      return List.of();
+    }
     if (cascades() && !shown.isEmpty()) {
       var known = new HashSet<>(shown);
       spared =
@@ -296,7 +302,7 @@ final class Deciding {
     }
     return submit(
         order.choice().equals("undo") ? withOtherParts(taken) : taken,
-        chosen.size() - taken.size(),
+        chosen.size() - taken.size() + leftOver,
         this::notOpen);
   }
 

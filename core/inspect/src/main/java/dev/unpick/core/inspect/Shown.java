@@ -4,6 +4,7 @@ import dev.unpick.model.api.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +45,7 @@ record Shown(Map<Integer, Share> shares) {
   @Nullable List<Query.Open> among(Map<Integer, List<Query.Open>> members, Viewer viewer) {
     var shown = new ArrayList<Query.Open>();
     for (var entry : shares.entrySet()) {
-      List<Query.Open> part =
-          members.getOrDefault(entry.getKey(), List.of()).stream()
-              .filter(open -> open.clock() <= entry.getValue().lastClock())
-              .toList();
+      List<Query.Open> part = upToLast(entry.getKey(), members);
       if (viewer.seal().applyAsLong(part.stream().mapToLong(Query.Open::fingerprint).sum())
           != entry.getValue().fingerprint()) {
         return null;
@@ -55,6 +53,18 @@ record Shown(Map<Integer, Share> shares) {
       shown.addAll(part);
     }
     return shown;
+  }
+
+  /** How many of the members are no later than those that were shown. */
+  long countAmong(Map<Integer, List<Query.Open>> members) {
+    return shares.keySet().stream().mapToLong(it -> upToLast(it, members).size()).sum();
+  }
+
+  private List<Query.Open> upToLast(int partition, Map<Integer, List<Query.Open>> members) {
+    long last = Objects.requireNonNull(shares.get(partition)).lastClock();
+    return members.getOrDefault(partition, List.of()).stream()
+        .filter(open -> open.clock() <= last)
+        .toList();
   }
 
   @Override
