@@ -200,6 +200,7 @@ public final class Recovery implements HistoryCheck.Listener {
 
   /** A client that a replaced leader did not answer has repeated its request at the next. */
   private void doubtStrays(long shared, long through, long now) {
+    parts.loss().strayed(shared, through);
     for (long after = shared; after < through; ) {
       List<byte[]> next = parts.staging().store().records(after, Quota.page(1));
       Action action = next.isEmpty() ? null : HistoryCodec.ACTION.decode(next.getFirst());
