@@ -46,3 +46,10 @@ So a loss that another leader's stamp shows now begins a lease earlier. The open
 The coordinator is always such a peer, unless it was resumed too: no leader sends anything before it has answered.
 
 Such a skipped call also kept a later redo from ending, since an amendment waits for its call to run. `andInWhatItDidJustAfterItWasCutOff` showed that before the fix.
+
+## What real nodes then showed
+
+- The comparison of inputs first covered the whole lost time. While two losses are open that includes all between them, so 22 postings that repairs had corrected were asked about. It now covers only a replaced leader's last actions.
+- The tail's calls run after the resume, behind the calls of later actions that are lost. A replay's new call was placed by a search that stops at the first later caller, so it ran before the tail's. Such calls now have an index term of their own (`LateCalls`).
+  The oracle had the same belief: it blamed the lost calls for overtaking, and let a new call follow one of them.
+- Both leaders count serial numbers on from the same one. So a number that a lost action was given can also stand on one of the tail's. No survivor knows which.

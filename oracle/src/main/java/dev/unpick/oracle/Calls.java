@@ -257,6 +257,14 @@ final class Calls {
       findings.add(
           BROKEN_CALL, 1, () -> action + " overtook " + first.call + " of " + first.parent);
     }
+    if (!sent.equals(first)) {
+      // What follows it also follows the calls that it has passed.
+      waiting.stream()
+          .takeWhile(it -> !it.equals(sent))
+          .reduce((_, later) -> later)
+          .ifPresent(passed -> passed.followers.addAll(sent.followers));
+      sent.followers.clear();
+    }
     waiting.remove(sent);
     if (waiting.isEmpty()) {
       lanes.remove(lane);

@@ -79,6 +79,11 @@ public final class Terms {
     return Hashes.of(-source, key);
   }
 
+  /** Those of them that were sent before a loss of that partition's, and ran after it. */
+  public static long lateLane(int source, String key) {
+    return Hashes.of(RERUNS, lane(source, key));
+  }
+
   /** One live call. */
   public static long call(Position parent, int index) {
     return Hashes.of(parent.hash(), index);

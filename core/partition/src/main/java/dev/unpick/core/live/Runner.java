@@ -7,6 +7,7 @@ import dev.unpick.core.exec.Watched;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.LateCalls;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Reruns;
 import dev.unpick.core.recovery.SentCalls;
@@ -270,6 +271,7 @@ public final class Runner {
     if (task.again) {
       Reruns.note(parts, action);
     }
+    LateCalls.note(parts, action);
     return action;
   }
 }

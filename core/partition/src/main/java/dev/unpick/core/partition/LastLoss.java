@@ -9,17 +9,18 @@ import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Limits;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.List;
-import java.util.stream.Stream;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** What a partition has last lost of its history, and whether a person has dealt with that. */
 public final class LastLoss {
@@ -127,6 +128,11 @@ public final class LastLoss {
     ofPeers.set(sharedOfPeers);
   }
 
+  /** Whether a peer's action may be older than a lost one whose call has run here. */
+  public boolean precedesLossOf(int peer, Position action) {
+    return !sharedOfPeers.isEmpty() && action.clock() <= sharedOfPeers.getOrDefault(peer, 0L);
+  }
+
   /** Whether this partition may have seen a write that is in a peer's loss. Any thread may ask. */
   public boolean mayHaveSeen(int peer, HistoryLost loss) {
     return Math.max(unnotedThrough, sharedOfPeers.getOrDefault(peer, 0L)) > loss.afterClock();
@@ -143,7 +149,8 @@ public final class LastLoss {
   public void strayed(long afterClock, long throughClock) {
     var time = new HistoryLost(afterClock, throughClock, false, false);
     if (time.hasEnd() && !strayed.get().contains(time)) {
-      strayed.set(Stream.concat(Stream.of(time), strayed.get().stream()).limit(STRAYS_KEPT).toList());
+      strayed.set(
+          Stream.concat(Stream.of(time), strayed.get().stream()).limit(STRAYS_KEPT).toList());
     }
   }
 

@@ -20,7 +20,10 @@ public final class Namesakes {
     return received.run().isCancelled() ? 0 : Hashes.of(0, received.run().input());
   }
 
-  /** Whether an action is one of such a leader's last, and has not sent what is said to come from it. */
+  /**
+   * Whether an action is one of such a leader's last, and has not sent what is said to come from
+   * it.
+   */
   public static boolean isOne(LastLoss loss, Action sender, long digest) {
     return digest != 0
         && loss.mayBeStray(sender.position().clock())

@@ -3,6 +3,7 @@ package dev.unpick.core.repair;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.HistoryView;
 import dev.unpick.core.link.Delivery;
+import dev.unpick.core.partition.LateCalls;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.WaitingCalls;
 import dev.unpick.core.replay.Message;
@@ -238,6 +239,7 @@ final class Amendments {
         earlier.next(Math.max(found.through, parent.clock() - 1)) == null
             ? found.predecessor
             : earlier.last(parts.clock().read());
+    predecessor = LateCalls.lastOr(predecessor, parts, kept.lane(), parent, call.after());
     Action created =
         call.create(
             kept.source,
@@ -277,6 +279,7 @@ final class Amendments {
     Position predecessor =
         new EarlierCalls(parts.history(), lane, place.parent(), place.after())
             .last(parts.clock().read());
+    predecessor = LateCalls.lastOr(predecessor, parts, lane, place.parent(), place.after());
     Revised former =
         parts.history().get(place.parent().child(place.index(), call.identity(), predecessor));
     return former == null ? null : former.action();
