@@ -45,6 +45,40 @@ The benchmark loads its history in bursts, so its clock values are closer togeth
 
 Each slice begins without a dictionary, so a quiet store's open slices compress worse than before: 77 bytes against 62 at 20,000 actions a day, and 100 against 97 at 200,000.
 
+## A restored store
+
+The study's program plays 9 million real records into a store, takes 720 bases as the backup does, and then writes to the store that the last base gives. Three runs each, on a crowded machine.
+
+| | Runs in the backup | A search of all history | The longest write |
+|---|---|---|---|
+| 0.6.0, in the study, at 10 million | 4,138 | 17 ms | 4.4 to 5.1 s |
+| No slice is closed, as in a backup of 0.6.0 | 4,023 | 21 to 23 ms, until they are merged | 0.01 and 0.04 s, in two runs |
+| Slices close | 295, most of them the last two days' | 0.11 to 0.14 ms | 0.01 s |
+
+So the wait went with the rule about the backlog alone, and the slow searches with closing.
+
+## What thirty runs cost a repair
+
+A search for a row's next write or read must look into every later slice that has the row. We asked both for each write of a night, 29 days back in 30 million actions, and counted reads of the index.
+The comparison merges the same postings into runs of 18, 6 and 3 days, as 0.6.0 would have had.
+
+| Reads a search | Orders | Inventory | Billing |
+|---|---|---|---|
+| 8 to 11 runs | 1.4 | 0.55 | 1.15 |
+| 32 to 35 runs | 4.8 | 2.3 | 3.8 |
+| **The same, remembering the gaps that searches have passed** | 3.9 | 1.0 | 3.3 |
+| With a tenth of the cache: 8 to 11 runs; 32 to 35; with gaps | 1.9; 5.9; 5.2 | 2.1; 8.8; 4.3 | 1.6; 5.8; 5.0 |
+| With no filter in memory, as at full size: 8 to 11 runs; 32 to 35 | 3.0; 9.5 | 0.56; 2.5 | 2.5; 9.9 |
+
+**So the aim that these reads get little dearer is missed: there are two to three times as many.** The study had counted on smaller filters, but a filter is no help for a row that is touched every day in other cells, as this benchmark's damaged orders are.
+
+| Not built | Why |
+|---|---|
+| A directory for each six closed slices, with each term's masks by slice | It would give back most of the reads. By our estimate it adds 6 bytes an action at this size, which misses that target, and a third kind of file |
+| Filters by term and bit of the mask | About 3 bytes an action, and filters four times as large |
+| Reading a filter's word from its file, which the system would keep cached | It helps only where filters do not fit, which we could not measure. Frames of 64 KB would need a new layout to be checked |
+| Merging closed runs across slices | They would no longer expire whole, or go to the backup once |
+
 ## What went wrong
 
 - The first tests of crashes and refills closed nothing. A store's first slice lasts a day, and the random work covered less. One assertion that something had closed showed it.

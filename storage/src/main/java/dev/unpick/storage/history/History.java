@@ -193,21 +193,8 @@ public final class History implements AutoCloseable {
   public long next(long term, long mask, long afterClock) {
     long key = TermCursor.keyOf(term);
     long after = Math.max(afterClock, expireBefore - 1);
-    long found = nextFiled(archive.runs.files(), key, mask, after, archive.lookups);
+    long found = RunSearch.next(archive.runs.files(), key, mask, after, archive.lookups);
     return found != Store.NONE ? found : nextBuffered(key, mask, after);
-  }
-
-  private static long nextFiled(
-      List<IndexRun> runs, long key, long mask, long after, Lookups lookups) {
-    long found = Store.NONE;
-    for (int index = FileSet.firstReaching(runs, after);
-        index < runs.size() && found == Store.NONE;
-        index++) {
-      if (runs.get(index).part.lastClock() > after) {
-        found = runs.get(index).next(key, mask, after, lookups);
-      }
-    }
-    return found;
   }
 
   private long nextBuffered(long key, long mask, long after) {
@@ -254,7 +241,8 @@ public final class History implements AutoCloseable {
     lookups.warmsFiles = false;
     try {
       for (long term : terms) {
-        var _ = nextFiled(archive.runs.files(), TermCursor.keyOf(term), -1, afterClock, lookups);
+        var _ =
+            RunSearch.next(archive.runs.files(), TermCursor.keyOf(term), -1, afterClock, lookups);
       }
     } finally {
       lookups.warmsFiles = true;
@@ -276,7 +264,7 @@ public final class History implements AutoCloseable {
       long key = TermCursor.keyOf(term);
       for (long after = Math.max(afterClock, expireBefore - 1); ; ) {
         List<IndexRun> runs = archive.runs.files();
-        long found = nextFiled(runs, key, mask, after, lookups);
+        long found = RunSearch.next(runs, key, mask, after, lookups);
         if (found != Store.NONE) {
           return found;
         }

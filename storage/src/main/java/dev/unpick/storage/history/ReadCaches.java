@@ -7,9 +7,10 @@ package dev.unpick.storage.history;
 final class ReadCaches {
   private static final int BYTES_PER_ROOT = 192;
   private static final int BYTES_PER_NODE = 1200;
+  private static final int BYTES_PER_GAP = 72;
   private static final int MOST_BLOCKS = 4096;
 
-  /** Of the roots and nodes. The blocks may take half as much again. */
+  /** Of the roots, gaps and nodes. The blocks may take half as much again. */
   final long bytes;
 
   /** By run and key. Most have an entry or two. */
@@ -20,9 +21,13 @@ final class ReadCaches {
 
   final ReadCache<RecordBlock> blocks;
 
+  /** By mask and key. */
+  final ReadCache<RunSearch.Gap> gaps;
+
   ReadCaches(long bytes) {
     this.bytes = bytes;
-    roots = new ReadCache<>((int) (bytes / 4 * 3 / BYTES_PER_ROOT) + 1);
+    roots = new ReadCache<>((int) (bytes / 2 / BYTES_PER_ROOT) + 1);
+    gaps = new ReadCache<>((int) (bytes / 4 / BYTES_PER_GAP) + 1);
     nodes = new ReadCache<>((int) (bytes / 4 / BYTES_PER_NODE) + 1);
     blocks = new ReadCache<>(Math.clamp(bytes / 2 / HistoryBuffer.BLOCK_BYTES, 1, MOST_BLOCKS));
   }
