@@ -71,8 +71,19 @@ public interface Machine {
     return false;
   }
 
-  /** Whether a chain of look-ups is being followed, so that a delay would count for each link. */
+  /**
+   * Whether a chain of look-ups is being followed, or effects leave window by window. A delay would
+   * then count for each link.
+   */
   default boolean followsChain() {
+    return false;
+  }
+
+  /**
+   * Whether the next drain has a full load of outside effects to take further. Each takes only so
+   * many, so waiting to gather more would set their pace.
+   */
+  default boolean isDrainDue() {
     return false;
   }
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MachineDriver {
   private static final int MAX_UNSETTLED_DRAINS = 8;
+  private static final int MAX_HURRIED_DRAINS = 2;
   private static final long MAX_UNSETTLED_BYTES = 8 << 20;
 
   /** Of a leader's memory. Until a batch commits, its changes are held decoded as well. */
@@ -275,7 +276,9 @@ final class MachineDriver {
   }
 
   private long nanosUntilDrain(long nowNanos) {
-    return batchTimer.nanosUntilDue(nowNanos, slices > 0);
+    // With more under way, live writes would queue behind those entries.
+    boolean isDue = unsettled.size() < MAX_HURRIED_DRAINS && machine.isDrainDue();
+    return isDue ? 0 : batchTimer.nanosUntilDue(nowNanos, slices > 0);
   }
 
   private boolean isFull() {

@@ -72,6 +72,20 @@ final class MachineDriverTest {
     assertThat(machine.inputs).as("a repair does not wait").hasToString("m");
   }
 
+  @Test
+  void outsideEffectsThatCanGoOnDoNotWaitForTheNextEntry() {
+    inbox.open();
+    long later = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
+    MachineDriver driver = driver(new BatchTimer(later, new NodeLoad(1, 4, later)));
+    driver.step();
+    assertThat(driver.isAtRest()).isFalse();
+
+    machine.isDrainDue = true;
+    driver.step();
+
+    assertThat(driver.isAtRest()).as("it has drained").isTrue();
+  }
+
   /** Its entries look light, since so few commands fit into a turn. */
   @Test
   void aColdLeaderWithABacklogDoesNotWaitForCompany() {
@@ -121,6 +135,12 @@ final class MachineDriverTest {
   private static final class Recorder implements Machine {
     final StringBuilder inputs = new StringBuilder();
     Duration messageTime = Duration.ZERO;
+    boolean isDrainDue;
+
+    @Override
+    public boolean isDrainDue() {
+      return isDrainDue;
+    }
 
     @Override
     public void submit(long ticket, Command command, long now) {

@@ -88,6 +88,10 @@ final class EffectReviews {
         && (epoch != scope.epoch()
             || isSpoilt()
             || (ended != stepsEnded && resultsAreIn && hasRested))) {
+      // Follow-ups may come faster than searches end, and this one frees what was before them.
+      if (kind == Review.Kind.DECISIONS && scope.epoch() >= 0 && !isSpoilt()) {
+        announce(wanting, now);
+      }
       stepsEnded = ended;
       start(epoch, now);
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the attempts that are due, a bounded number at a time, and takes their outcomes. */
@@ -42,6 +43,7 @@ final class Dispatcher {
   private final QuotaMeter growth = new QuotaMeter();
 
   private @Nullable EffectId heldCursor;
+  private boolean isSweeping;
   private long heldPausedMicros;
   private long codePolledMicros;
   private long behindPolledMicros;
@@ -92,7 +94,13 @@ final class Dispatcher {
       wake(Stage.BEHIND);
     }
     growth.drained();
-    sweeps.values().forEach(sweep -> sweep.advance(MAX_PER_PUMP, id -> reconsider(id, now)));
+    isSweeping = false;
+    for (var sweep : sweeps.entrySet()) {
+      // Those that are behind others are polled, so their sweep is never through.
+      isSweeping |=
+          sweep.getValue().advance(MAX_PER_PUMP, id -> reconsider(id, now))
+              && sweep.getKey() != Stage.BEHIND;
+    }
     growth.drained();
     EffectId due;
     for (int i = 0;
@@ -106,6 +114,7 @@ final class Dispatcher {
     for (int number = 0; number < lanes.count(); number++) {
       Lane lane = lanes.get(number);
       giveUpOnSilent(lane, now);
+      lane.hasBacklog = false;
       if (lane.mayHaveWork && !lanes.isHeld(lane)) {
         lane.mayHaveWork = false;
         for (Stage stage : Stage.TURNS) {
@@ -118,6 +127,23 @@ final class Dispatcher {
         }
       }
     }
+  }
+
+  boolean isPumpDue() {
+    return isSweeping || anyLane(lane -> lane.hasBacklog && lane.isHalfEmpty());
+  }
+
+  boolean awaitsRoom() {
+    return anyLane(lane -> lane.hasBacklog);
+  }
+
+  private boolean anyLane(Predicate<Lane> test) {
+    for (int number = 0; number < lanes.count(); number++) {
+      if (test.test(lanes.get(number))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A question about a missing kind or compensation ends when a release brings that. */
@@ -229,6 +255,7 @@ final class Dispatcher {
       EffectId id =
           store.queues.after(stage, lane.number, stage == Stage.FAILING ? lane.lastFailing : null);
       if (id == null || !lanes.tuned(lane).hasRoom(stage, now)) {
+        lane.hasBacklog |= id != null && !stage.isRetry() && lane.isFull();
         return id == null;
       }
       lane.lastFailing = stage == Stage.FAILING ? id : lane.lastFailing;
@@ -242,6 +269,7 @@ final class Dispatcher {
         reconciler.reconcile(entry, now);
       }
     }
+    lane.hasBacklog |= !stage.isRetry();
     return false;
   }
 

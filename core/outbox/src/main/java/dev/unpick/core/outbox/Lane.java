@@ -26,6 +26,9 @@ final class Lane {
   /** False only if all of its queues are certainly empty. */
   boolean mayHaveWork = true;
 
+  /** The last pump has left fresh effects for lack of room, here or in its batch. */
+  boolean hasBacklog;
+
   /** The failing effect that was tried last. They take turns, so the oldest starve no others. */
   @Nullable EffectId lastFailing;
 
@@ -58,6 +61,16 @@ final class Lane {
         && (!stage.isRetry() || retries < window / (stage == Stage.FAILING ? 8 : 4))
         && !resting
         && pace.allows(now);
+  }
+
+  /** Whether the window is why a repair's step has no room. */
+  boolean isFull() {
+    return flights.size() >= window - window / 4;
+  }
+
+  /** Whether enough has landed to be worth a batch. */
+  boolean isHalfEmpty() {
+    return flights.size() <= (window - window / 4) / 2;
   }
 
   void started(EffectId id, Stage stage, long chars, long giveUpMicros, long now) {

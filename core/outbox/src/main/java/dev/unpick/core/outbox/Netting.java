@@ -45,7 +45,7 @@ final class Netting {
   private final HandoverLog log;
   private final HandoverRecall recall;
   private final QuotaMeter growth = new QuotaMeter();
-  private int budget;
+  private int budget = MAX_PER_PUMP;
   private boolean hasAbandoned;
 
   Netting(OutboxParts parts) {
@@ -138,6 +138,11 @@ final class Netting {
       lateNews.hear(news, now);
     }
     return true;
+  }
+
+  /** Whether the last pump has used up its share. */
+  boolean isCutShort() {
+    return !mayGoOn();
   }
 
   private boolean mayGoOn() {

@@ -432,6 +432,16 @@ public final class Outbox {
     parts.mailboxes.links().flush(now);
   }
 
+  /** Whether the last pump has left work that the next could do at once. */
+  public boolean isPumpDue() {
+    return netting.isCutShort() || dispatcher.isPumpDue();
+  }
+
+  /** Whether effects wait only for the outcomes of those in flight. */
+  public boolean awaitsRoom() {
+    return dispatcher.awaitsRoom();
+  }
+
   /** A repair's postings, and its steps that will change a result, that have yet to be answered. */
   public long awaitedResults() {
     return store.queues.awaited() + (mayFreeSome() ? 1 : 0);

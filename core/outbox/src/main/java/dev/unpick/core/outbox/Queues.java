@@ -9,6 +9,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Tables;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -254,9 +255,15 @@ final class Queues {
 
   /** The oldest effect in each queue of some stages. */
   List<EffectId> heads(int lanes, Predicate<Stage> wanted) {
-    return queues(lanes)
-        .filter(queue -> wanted.test(queue.stage))
-        .flatMap(queue -> Stream.ofNullable(queues.next(queue, null)))
-        .toList();
+    var heads = new ArrayList<EffectId>();
+    for (Stage stage : STAGES) {
+      for (int lane = 0; wanted.test(stage) && lane < (stage.isInLane() ? lanes : 1); lane++) {
+        EffectId head = first(stage, lane);
+        if (head != null) {
+          heads.add(head);
+        }
+      }
+    }
+    return heads;
   }
 }

@@ -28,18 +28,19 @@ final class Sweep {
     return isDue;
   }
 
-  /** Visits a page, for as long as the visitor returns true. */
-  void advance(int limit, Predicate<EffectId> visitor) {
+  /** Visits a page, for as long as the visitor returns true. Returns whether there is more. */
+  boolean advance(int limit, Predicate<EffectId> visitor) {
     if (!isDue) {
-      return;
+      return false;
     }
     List<EffectId> page = store.queues.page(stage, 0, cursor, limit);
     for (EffectId id : page) {
       cursor = id;
       if (!visitor.test(id)) {
-        return;
+        return true;
       }
     }
     isDue = page.size() == limit;
+    return isDue;
   }
 }

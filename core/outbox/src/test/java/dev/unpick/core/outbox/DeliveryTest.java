@@ -368,6 +368,31 @@ class DeliveryTest {
   }
 
   @Test
+  void theNextPumpIsDueOnceHalfAWindowHasLanded_whileThereIsABacklog() {
+    IntStream.range(0, 50).forEach(n -> rig.request(effect(MAIL, "n" + n, "hello")));
+    List<Attempt> first = rig.soon();
+    first.subList(0, 19).forEach(attempt -> rig.answer(attempt, DONE));
+    assertThat(rig.outbox.awaitsRoom()).isTrue();
+    assertThat(rig.outbox.isPumpDue()).isFalse();
+
+    rig.answer(first.get(19), DONE);
+    assertThat(rig.outbox.isPumpDue()).isTrue();
+
+    assertThat(rig.soon()).hasSize(18);
+    assertThat(rig.outbox.awaitsRoom()).isFalse();
+    assertThat(rig.outbox.isPumpDue()).isFalse();
+  }
+
+  @Test
+  void noPumpIsDueForABacklogThatWaitsForItsRateLimit() {
+    IntStream.range(0, 50).forEach(n -> rig.request(effect(SMS, "n" + n, "hello")));
+    rig.soon().forEach(attempt -> rig.answer(attempt, DONE));
+
+    assertThat(rig.outbox.awaitsRoom()).isFalse();
+    assertThat(rig.outbox.isPumpDue()).isFalse();
+  }
+
+  @Test
   void aSilentPartitionOfTheLedgerHoldsUpOnlyItsOwnPostings() {
     IntStream.range(0, 2100).forEach(n -> rig.request(effect(POSTING, "", "account-1")));
     IntStream.range(0, 10).forEach(n -> rig.soon());

@@ -325,7 +325,14 @@ public final class DependentSearch {
   }
 
   private void visitLater(Position position, Source source) {
-    tasks.add(() -> visit(actions.apply(position), source));
+    tasks.add(() -> visit(unlessVisited(position, source), source));
+  }
+
+  /** Many ways lead to one action, and reading it is most of a visit's cost. */
+  private @Nullable Revised unlessVisited(Position position, Source source) {
+    return visited.contains(new Visited(position, source.left(), source.callsOnly()))
+        ? null
+        : actions.apply(position);
   }
 
   private void visit(@Nullable Revised action, Source source) {
@@ -458,7 +465,7 @@ public final class DependentSearch {
     }
     return tasks.add(
         () -> {
-          Revised reader = actions.apply(next);
+          Revised reader = unlessVisited(next, source);
           if (reader != null && reads.test(reader.current().reads())) {
             visit(reader, source);
           }

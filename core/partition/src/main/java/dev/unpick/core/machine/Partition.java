@@ -387,7 +387,12 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public boolean followsChain() {
-    return lookAhead.awaitsPreview() || reading.isPeekedAt();
+    return lookAhead.awaitsPreview() || reading.isPeekedAt() || outbox.awaitsRoom();
+  }
+
+  @Override
+  public boolean isDrainDue() {
+    return outbox.isPumpDue();
   }
 
   @Override

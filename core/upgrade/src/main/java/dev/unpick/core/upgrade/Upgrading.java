@@ -114,6 +114,11 @@ final class Upgrading implements Machine {
   }
 
   @Override
+  public boolean isDrainDue() {
+    return machine != null && machine.isDrainDue();
+  }
+
+  @Override
   public Ready drain(long now) {
     lastNow = now;
     return machine == null ? new Ready(conversion.seal(), List.of(), false) : machine.drain(now);

@@ -1,0 +1,39 @@
+# What compensations wait for
+
+## The problem
+
+At `night --scale 10` they needed 80 s after the repair. We asked whether the receivers were the bound. **They were not.**
+
+[A trace](patches/trace-the-outbox.patch) printed each outbox's queues once a second. This is `night --partitions 1 --rate 500` on eight cores of a busy machine, one run, so trust the order and not the seconds.
+
+| Seconds after the repair | What held it | In flight |
+|---|---|---|
+| 0 to 5 | Netting, and a sweep of each queue, at 256 effects a log entry | Nothing |
+| 0 to 8 | The review of open decisions. One that ended after a follow-up was thrown away, and begun again | Nothing |
+| 8 to 12 | A sweep that claims permits, and the copies of the moves | Bookings |
+| 12 to 16 | A sweep for the grant, and the postings | 512 to 769 of 1,536 |
+| 16 to 22 | Mail: the review of open steps, and three sweeps | Nothing |
+| 22 to 35 | Mail: one window of 24 for each log entry | 2 to 24 of 24 |
+
+Nearly every stage did a fixed amount for each log entry, and a leader spaces its entries to suit live writes. Worse, it spaces light entries further apart, and 24 outcomes count as light.
+The send gate was not among the waits: no posting or mail was ever `HELD`.
+
+The outbox's own code was 8% of the leaders' threads during the repair, and 16% afterwards. The reviews' searches were 41% afterwards.
+
+## Changes
+
+| Change | Why |
+|---|---|
+| A leader drains at once while a sweep or netting has more to do, or half a window has landed and more waits. It does so only with fewer than two entries under way | A stage then goes at the thread's pace, or the commit's. A live write waits for one more page at most |
+| A review of decisions is announced before the next begins | It frees all that was changed before it |
+| A search reads no action that it has visited | Reading is most of a visit |
+| The oldest open effect is found without streams | Each report asks for it. It was a seventh of the outbox's time during the repair |
+
+## Not done
+
+| Option | Why not |
+|---|---|
+| A wider window for mail | It is the promise that a crash turns at most 32 mails into decisions. So mail's roofline is 24 for each commit and exchange, in each partition: about 6,000 a second at 4 ms |
+| Larger pages in each entry | Live writes would wait for them |
+| Permits for a whole repair, and not for each effect | It would save two of the sweeps. A grant is all or nothing, so that a repair past its limit sends nothing, and claims are what count it |
+| Reviews on the workers | It is the next bound. The search reads history that is not committed yet, and the outbox |
