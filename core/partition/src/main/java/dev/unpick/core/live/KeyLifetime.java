@@ -43,6 +43,7 @@ final class KeyLifetime {
 
   private long uptimeMicros;
   private long lastReading = Long.MAX_VALUE;
+  private boolean mayBeUnsaved;
 
   KeyLifetime(Staging staging, Clock clock, Duration retention) {
     this.staging = staging;
@@ -63,6 +64,7 @@ final class KeyLifetime {
       live.removeIf(period -> uptimeMicros - period.uptimeMicros > LIFETIME_MICROS + PERIOD_MICROS);
       live.add(new Period(clock.read(), uptimeMicros));
       periods.setLazily(live);
+      mayBeUnsaved = true;
       tellStore();
     }
   }
@@ -70,6 +72,11 @@ final class KeyLifetime {
   /** The clock value above which keys are live. Call it just before a keyed request runs. */
   long liveAfter(long now) {
     tick(now);
+    if (mayBeUnsaved) {
+      // A repeat writes nothing else, and the next leader would lose the time that has passed.
+      periods.set(periods.get());
+      mayBeUnsaved = false;
+    }
     return periods.get().getFirst().afterClock;
   }
 
