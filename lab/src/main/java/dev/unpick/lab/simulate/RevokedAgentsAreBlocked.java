@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.core.link.Envelope;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.RepairView;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 final class RevokedAgentsAreBlocked implements Checker {
   private final Repairs repairs;
   private final Replicas replicas;
+  private final Set<Integer> halted = new HashSet<>();
 
   private final Map<String, Long> unblockedAfter = new TreeMap<>();
 
@@ -52,7 +54,20 @@ final class RevokedAgentsAreBlocked implements Checker {
   }
 
   @Override
+  public void wentBack(int group, long lastClock) {
+    halted.add(group);
+  }
+
+  @Override
+  public void sent(int from, int to, Envelope envelope) {
+    halted.remove(from);
+  }
+
+  @Override
   public void committed(int partition, Batch batch) {
+    if (halted.contains(partition)) {
+      return; // Its survivor ran these before the resume. The oracle demands that they are undone.
+    }
     for (Batch.Append append : batch.records()) {
       Action action = HistoryCodec.ACTION.decode(append.bytes());
       if (action.origin() instanceof Origin.Request request) {
