@@ -1,5 +1,6 @@
 package dev.unpick.lab.bench;
 
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
@@ -143,6 +144,8 @@ final class Failover extends Scenario {
       figures.put("kill_gap_ms", longestGap(kills)).put("planned_gap_ms", longestGap(stops));
       figures.put("restart_s", kills.stream().mapToDouble(Outage::readyS).max().orElse(0));
       figures.put("restart_cpu_s", kills.stream().mapToDouble(Outage::cpuS).max().orElse(0));
+      figures.put(
+          "group_gaps_ms", IntStream.range(0, rounds).mapToObj(_ -> restartGroup()).toList());
       if (refill) {
         refill(storeBytes, figures);
       }
@@ -176,6 +179,17 @@ final class Failover extends Scenario {
               cpu.toMillis() / 1000.0);
       terminal.say(how + ": " + outage);
       return outage;
+    }
+
+    /** Kills and starts all its replicas. Returns for how long it acknowledged nothing. */
+    private long restartGroup() {
+      List<LocalNode> nodes = group.nodeNames().stream().map(bed.nodes()::node).toList();
+      var _ = silences.takeLongestMillis(group.number());
+      nodes.parallelStream().forEach(bed::kill);
+      nodes.forEach(LocalNode::start);
+      nodes.forEach(node -> node.awaitReady(PATIENCE));
+      LoadGenerator.park(SETTLING);
+      return silences.takeLongestMillis(group.number());
     }
 
     private void refill(long storeBytes, Figures figures) {
