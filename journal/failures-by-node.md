@@ -13,6 +13,22 @@ eight busy cores, with 60 partitions and 1,500 writes a second. They are in ms.
 | A node runs half the time | 1 | Hardly any | 642 | 497 |
 | Each sync takes 50 ms more | 4 | Hardly any | 230 to 603 | 158 to 507 |
 
+## A silent node
+
+Each group waited 0.8 s for its own leader. A look-up's sender then waited up to a second more, for a receipt from the silent node. The spike halved that, but
+G1 once paused a full node for 360 ms, which would have moved all its leaders.
+
+`Pulse` counts any byte on any lane, pings a peer that has been quiet for 100 ms, and gives it up after 450. One that has lately paused for over 300 ms gets
+half as long again as that pause, up to the groups' own 0.8 s. The elections hear of it as of a closed connection, so a majority must still agree.
+A request to that node fails at once as undelivered, unless a third node can reach it. So routing treats it as dead, and needed no new case.
+
+| Option | Outcome |
+|---|---|
+| The spike's way, in which guesses at leaders pass over silent nodes | By reading: it never uses a detour, so one broken link would cut a live leader off |
+| Give up forwarded commands too | Not done. A pause of half a second would leave their outcomes unknown. They wait up to 3 s, as before, and the Java client goes to the new leader by itself |
+| Tell a pause from a dead machine by the kernel's acknowledgements | Not built. A frozen process acknowledges too, and so does a proxy |
+| Pulses where nodes share cores | Not done. Threads there wait five times as long as they run, and 150 nodes would ping each other |
+
 ## A slow node
 
 `PauseMeter` wanted 60% of three seconds in a row, and `SlowDisk` writes of 300 ms for ten seconds.

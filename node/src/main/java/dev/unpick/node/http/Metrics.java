@@ -89,7 +89,7 @@ final class Metrics {
               "unpick.write.stage", "Where writes spend their time in its leaders", "stage", name));
     }
     groups
-        .writeStages()
+        .vitals().writeStages()
         .tell(
             (stage, nanos) ->
                 requireNonNull(stages.get(stage)).record(nanos, TimeUnit.NANOSECONDS));
@@ -98,6 +98,9 @@ final class Metrics {
         .register(registry);
     FunctionCounter.builder("unpick.dropped.lookups", groups, it -> it.vitals().droppedLookUps())
         .description("Messages with look-ups that its leaders came to too late")
+        .register(registry);
+    Gauge.builder("unpick.silent.peers", () -> groups.vitals().silentPeers().size())
+        .description("Nodes that have gone silent in the last minute, and still are")
         .register(registry);
     FunctionCounter.builder("unpick.paused", groups, it -> it.vitals().pausedNanos() / 1e9)
         .description("For how long its process could not run")

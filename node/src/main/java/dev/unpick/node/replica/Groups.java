@@ -73,11 +73,6 @@ public interface Groups extends AutoCloseable {
 
   Vitals vitals();
 
-  WriteStages writeStages();
-
-  /** Other nodes keep their busy leaders until then, but not for long. */
-  void coldUntil(BooleanSupplier warmedUp);
-
   /** The nodes that this one has just heard from, and that therefore run. */
   List<String> heardLately();
 

@@ -1,10 +1,64 @@
 package dev.unpick.node.replica;
 
-/**
- * What a node has noticed of overload, and of its own slowness.
- *
- * @param droppedLookUps messages that asked for rows, and had waited until nobody awaited them
- * @param pausedNanos for how long its process could not run, in all
- * @param writeNanos the quickest recent write to its logs, or 0
- */
-public record Vitals(long droppedLookUps, long pausedNanos, long writeNanos) {}
+import dev.unpick.replication.link.Links;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+
+/** What a node notices of overload, and of slow or silent nodes. Thread-safe. */
+public final class Vitals {
+  private final Links links;
+  private final Inbox.Rooms inboxes;
+  private final PauseMeter pauses;
+  final Paces paces;
+  final HandBacks handBacks;
+
+  /** It begins to watch at once. */
+  Vitals(Links links, Inbox.Rooms inboxes, boolean sharesCores, BooleanSupplier stopped) {
+    this.links = links;
+    this.inboxes = inboxes;
+    pauses = new PauseMeter(sharesCores);
+    paces = new Paces(pauses);
+    handBacks = new HandBacks(paces::isColder);
+    pauses.watchUntil(stopped);
+    // Such nodes keep each other waiting for long, and would have many peers to ping.
+    if (!sharesCores) {
+      links.takePulses();
+    }
+  }
+
+  /** Once a second, from one thread, with the quickest write to a log since the last time. */
+  void keepUp(OptionalLong quickestWrite) {
+    paces.keepUp(quickestWrite);
+    handBacks.endRound();
+  }
+
+  /** Other nodes keep their busy leaders until then, but not for long. */
+  public void coldUntil(BooleanSupplier warmedUp) {
+    paces.coldUntil(warmedUp);
+  }
+
+  /** The messages that asked for rows, and had waited until nobody awaited them. */
+  public long droppedLookUps() {
+    return inboxes.droppedLookUps().sum();
+  }
+
+  /** Those that have gone silent in the last minute, and still are. */
+  public List<String> silentPeers() {
+    return links.silent();
+  }
+
+  /** For how long this process could not run, in all. */
+  public long pausedNanos() {
+    return pauses.lateNanos();
+  }
+
+  /** The quickest recent write to its logs, or 0. */
+  public long writeNanos() {
+    return paces.writeNanos();
+  }
+
+  public WriteStages writeStages() {
+    return inboxes.stages();
+  }
+}

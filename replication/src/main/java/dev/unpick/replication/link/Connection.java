@@ -43,6 +43,7 @@ final class Connection implements Cork.Flushable {
   private int unwanted;
   private Door door = (_, _) -> true;
   private boolean heard;
+  private Runnable onHeard = () -> {};
 
   // These belong to the thread that is writing.
   private final Queue<ByteBuffer> taken = new ArrayDeque<>();
@@ -115,6 +116,12 @@ final class Connection implements Cork.Flushable {
   /** Roughly. Any thread may ask. */
   long unwrittenBytes() {
     return queuedBytes.get();
+  }
+
+  /** Runs the task now, and whenever bytes arrive. */
+  void whenHeard(Runnable task) {
+    onHeard = task;
+    task.run();
   }
 
   /** Whether any byte arrived since the last call. */
@@ -261,7 +268,10 @@ final class Connection implements Cork.Flushable {
     try {
       ByteBuffer bytes = loop.scratch();
       int count = tls == null ? channel.read(bytes) : tls.open(channel, bytes, this::flush);
-      heard |= count > 0;
+      if (count > 0) {
+ heard = true;
+ onHeard.run();
+ }
       receive(bytes.flip());
       if (count < 0) {
         close("the peer closed the connection");

@@ -60,13 +60,17 @@ public final class Detours {
     return links.self();
   }
 
-  /** See {@link Links#request}. */
+  /** See {@link Links#request}. It fails at once if the peer is silent, as if that were dead. */
   public CompletableFuture<byte[]> request(String peer, Lane lane, byte[] body, Duration timeout) {
     String via = via(peer);
-    var result =
-        via == null
-            ? links.request(peer, lane, body, timeout)
-            : requestVia(via, peer, lane, body, timeout);
+    CompletableFuture<byte[]> result;
+    if (via != null) {
+      result = requestVia(via, peer, lane, body, timeout);
+    } else if (links.isSilent(peer)) {
+      result = failedFuture(new LinkException(peer + ": it has gone silent", false));
+    } else {
+      result = links.request(peer, lane, body, timeout);
+    }
     var _ = result.whenComplete((_, failure) -> heed(peer, failure));
     return result;
   }
@@ -74,10 +78,10 @@ public final class Detours {
   /** See {@link Links#send}. Only requests find out that a way is broken. */
   public void send(String peer, Lane lane, byte[] body) {
     String via = via(peer);
-    if (via == null) {
-      links.send(peer, lane, body);
-    } else {
+    if (via != null) {
       links.send(via, Lane.DETOURS, wrap(ONE_WAY, peer, lane, body, Duration.ZERO));
+    } else if (!links.isSilent(peer)) {
+      links.send(peer, lane, body);
     }
   }
 

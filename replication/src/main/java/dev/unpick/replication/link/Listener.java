@@ -28,12 +28,14 @@ final class Listener {
   private final Handshake handshake;
   private final Sockets sockets;
   private final LargeArrivals arrivals;
+  private final Pulse pulse;
   private final Map<Lane, Links.Service> services = new ConcurrentHashMap<>();
   private final Set<Inbound> strangers = new HashSet<>();
   private final Map<Origin, Inbound> admitted = new HashMap<>();
   private boolean warnedThisSweep;
 
-  Listener(Handshake handshake, Sockets sockets, LargeArrivals arrivals) {
+  Listener(Handshake handshake, Sockets sockets, LargeArrivals arrivals, Pulse pulse) {
+    this.pulse = pulse;
     this.arrivals = arrivals;
     this.handshake = handshake;
     this.sockets = sockets;
@@ -41,6 +43,13 @@ final class Listener {
 
   void serve(Lane lane, Links.Service service) {
     services.put(lane, service);
+  }
+
+  void peerLost(String peer, Lane lane) {
+    Links.Service service = services.get(lane);
+    if (service != null) {
+      service.peerLost(peer);
+    }
   }
 
   void accept(SocketChannel socket) {
@@ -93,6 +102,7 @@ final class Listener {
       if (older != null) {
         older.connection.close("it has dialed again");
       }
+      connection.whenHeard(() -> pulse.heard(peer));
       connection.trust(frame -> receive(proved, frame));
       if (lane == Lane.RAFT) {
         connection.guard(this::hasRoom);
@@ -160,10 +170,7 @@ final class Listener {
           LOG.warn("Turned away a connection from {}: {}", address, reason);
         }
       } else if (admitted.remove(origin, this)) {
-        Links.Service service = services.get(origin.lane());
-        if (service != null) {
-          service.peerLost(origin.peer());
-        }
+        peerLost(origin.peer(), origin.lane());
       }
     }
   }

@@ -42,6 +42,7 @@ final class Outbound {
   private final Lane lane;
   private final Handshake handshake;
   private final Sockets sockets;
+  private final Pulse pulse;
   private final Map<Long, Pending> pending = new HashMap<>();
   private final List<List<ByteBuffer>> backlog = new ArrayList<>();
   private long backlogBytes;
@@ -53,7 +54,8 @@ final class Outbound {
   private long redialAtNanos = System.nanoTime();
   private String lastFailure = "";
 
-  Outbound(String peer, Lane lane, Handshake handshake, Sockets sockets) {
+  Outbound(String peer, Lane lane, Handshake handshake, Sockets sockets, Pulse pulse) {
+    this.pulse = pulse;
     this.peer = peer;
     this.lane = lane;
     this.handshake = handshake;
@@ -80,6 +82,14 @@ final class Outbound {
 
   void send(List<ByteBuffer> frame) {
     Cork.around(() -> queue(frame));
+  }
+
+  void ping() {
+    send(List.of(pingFrame()));
+  }
+
+  private static ByteBuffer pingFrame() {
+    return new Frame(Frame.PING, new byte[0]).encode();
   }
 
   private synchronized void queue(List<ByteBuffer> frame) {
@@ -117,7 +127,7 @@ final class Outbound {
     } else if ((owedAnswer || !proved || !pending.isEmpty())
         && ++silentSweeps == PING_AFTER_SWEEPS
         && proved) {
-      connection.write(new Frame(Frame.PING, new byte[0]).encode());
+      connection.write(pingFrame());
     }
     return silentSweeps >= CLOSE_AFTER_SWEEPS;
   }
@@ -157,6 +167,7 @@ final class Outbound {
   private synchronized void trust(Connection opened) {
     proved = true;
     lastFailure = "";
+    opened.whenHeard(() -> pulse.heard(peer));
     opened.trust(this::receive);
     backlog.forEach(opened::write);
     clearBacklog();

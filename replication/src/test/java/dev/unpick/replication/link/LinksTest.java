@@ -67,6 +67,41 @@ class LinksTest {
   }
 
   @Test
+  void theElectionsAndTheRoutingHearOfAFrozenPeer_andOfItsReturn() throws Exception {
+    var lost = new CompletableFuture<String>();
+    var thaw = new CompletableFuture<Boolean>();
+    try (Links server = echo(null);
+        Links client = client("secret", null)) {
+      client.serve(
+          Lane.RAFT,
+          new Links.Service() {
+            @Override
+            public void handle(String peer, byte[] request, Consumer<byte[]> respond) {}
+
+            @Override
+            public void peerLost(String peer) {
+              lost.complete(peer);
+            }
+          });
+      var detours = new Detours(client);
+      ask(client, "server", HELLO).join();
+      server.schedule(0, thaw::join);
+      client.takePulses();
+
+      try {
+        assertThat(lost.get(1, TimeUnit.MINUTES)).isEqualTo("server");
+        assertNotDelivered(detours.request("server", Lane.COMMANDS, HELLO, Duration.ofMinutes(1)));
+      } finally {
+        thaw.complete(true);
+      }
+      while (!client.silent().isEmpty()) {
+        Thread.sleep(10);
+      }
+      assertThat(callers).hasSize(1);
+    }
+  }
+
+  @Test
   void aNodeHoldsOnlySoManyBytesOfLargeAppends_howeverManyLeadersSendThem() throws Exception {
     var entry = new byte[Links.LARGE_BYTES + 1];
     var held = new LinkedBlockingQueue<Consumer<byte[]>>();
