@@ -35,6 +35,7 @@ A request to that node fails at once as undelivered, unless a third node can rea
 
 - **Pauses.** Lateness past a fifth of the time now adds up to a debt, and 0.6 s of it makes a node slow. One pause counts for 0.4 s at most. That replaced the rounds and their two counters.
   With naps of 25 ms, a node that was stopped for 50 ms in each 100 looked only a quarter late, so a nap is now 10 ms.
+  On a machine with four runnable threads a core, that then found a healthy node slow. So waits under 20 ms do not count, and most of a group must be quick, not just one.
 - **Disks.** Nodes tell each other their quickest write of the last two seconds. A mean would follow the load, but only a slow disk makes every write slow.
   `SlowDisk` stays, for a disk that stalls now and then.
 - **Going back.** Busy leaders wait for the first round of the returning node's drill, and then go in a window that doubles each second. A fixed pace would take minutes for 300 groups.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How quick this node and its fellows are, as they tell each other each second. A node is slow only
- * beside others, so a cluster that is slow all over moves no leader. Thread-safe.
+ * beside most of a group, so a cluster that is slow all over moves no leader. Thread-safe.
  */
 final class Paces {
   static final String SLOW_DISK = "Its disk is much slower than the other replicas'";
@@ -85,7 +85,7 @@ final class Paces {
 
   /** Why this node should not lead these members, if it is slow beside them. */
   @Nullable String problem(List<String> members) {
-    if (pauses.isSlow() && count(members, Pace::quick) > 0) {
+    if (pauses.isSlow() && count(members, Pace::quick) > members.size() / 2) {
       return "Its node is paused much of the time, and others are not";
     }
     long own = writeNanos;

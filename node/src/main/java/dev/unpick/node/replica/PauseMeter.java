@@ -11,6 +11,9 @@ import java.util.function.BooleanSupplier;
  * makes no node slow.
  */
 final class PauseMeter {
+  /** On any busy machine a thread waits this long for a core. */
+  private static final long SHORTEST_COUNTED_NANOS = Duration.ofMillis(20).toNanos();
+
   private static final long LONGEST_COUNTED_NANOS = Duration.ofMillis(400).toNanos();
   private static final long SLOW_DEBT_NANOS = Duration.ofMillis(600).toNanos();
   private static final long QUICK_DEBT_NANOS = Duration.ofMillis(100).toNanos();
@@ -49,7 +52,7 @@ final class PauseMeter {
   synchronized void wokeAfter(long nanos) {
     long late = Math.max(0, nanos - napNanos);
     lateNanos += late;
-    long counted = Math.min(late, LONGEST_COUNTED_NANOS);
+    long counted = late < SHORTEST_COUNTED_NANOS ? 0 : Math.min(late, LONGEST_COUNTED_NANOS);
     debtNanos =
         Math.clamp(
             debtNanos + counted - tolerated * (napNanos + counted), 0, tolerated * RECOVERY_NANOS);

@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 class PacesTest {
   private static final List<String> MEMBERS = List.of("0", "1", "2");
 
-  private final List<Paces> nodes =
-      Stream.generate(() -> new Paces(new PauseMeter(false))).limit(3).toList();
+  private final List<PauseMeter> meters = Stream.generate(() -> new PauseMeter(false)).limit(3).toList();
+  private final List<Paces> nodes = meters.stream().map(Paces::new).toList();
   private final Paces own = nodes.getFirst();
 
   /** With each node's quickest write. 0 is for none. */
@@ -42,6 +42,25 @@ class PacesTest {
   void onlyIfItIsTheOddOneOut() {
     rounds(5, 50, 40, 1);
     assertThat(own.problem(MEMBERS)).isNull();
+  }
+
+  @Test
+  void norArePausesAProblemThatMostNodesHave() {
+    pause(0, 200);
+    pause(1, 0);
+    pause(2, 0);
+    rounds(1, 1, 1, 1);
+    assertThat(own.problem(MEMBERS)).contains("paused");
+
+    pause(1, 200);
+    rounds(1, 1, 1, 1);
+    assertThat(own.problem(MEMBERS)).isNull();
+  }
+
+  private void pause(int node, int millis) {
+    for (int times = 0; times < 10; times++) {
+      meters.get(node).wokeAfter(Duration.ofMillis(millis).toNanos());
+    }
   }
 
   @Test

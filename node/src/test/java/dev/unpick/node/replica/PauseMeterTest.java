@@ -38,6 +38,14 @@ class PauseMeterTest {
     }
   }
 
+  @Test
+  void norDoShortWaitsForACore() {
+    for (int wait = 0; wait < 1000; wait++) {
+      pauseAndRun(20, 0);
+    }
+    assertThat(meter.isQuick()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {50, 100, 250, 500})
   void aNodeThatRunsHalfTheTimeIsSlowWithinThreeSeconds(int millis) {
