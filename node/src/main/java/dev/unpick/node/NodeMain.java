@@ -32,10 +32,7 @@ public final class NodeMain {
       System.err.println("Give the cluster file and the node's name");
       System.exit(MISTAKE);
     }
-    Logs.toStandardOutputAsJson();
-    Thread.setDefaultUncaughtExceptionHandler(NodeMain::halt);
-    HeapWatch.start();
-    CarrierWatch.start();
+    prepareProcess();
     try {
       var node = new RestartingNode(Path.of(arguments[0]), arguments[1], true);
       stopOnExit(node::close, StopLimits.EXIT);
@@ -46,6 +43,14 @@ public final class NodeMain {
       System.exit(MISTAKE);
     }
     new CountDownLatch(1).await();
+  }
+
+  /** The start cache's training run does this too, so that it is quick. */
+  public static void prepareProcess() throws InterruptedException {
+    Logs.toStandardOutputAsJson();
+    Thread.setDefaultUncaughtExceptionHandler(NodeMain::halt);
+    HeapWatch.start();
+    CarrierWatch.start();
   }
 
   /** The process ends within the limit, even if its disk hangs. */

@@ -1,5 +1,6 @@
 package dev.unpick.replication;
 
+import java.util.function.ToLongFunction;
 import dev.unpick.replication.disk.SharedLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +29,12 @@ public interface Replication extends AutoCloseable {
    * busy machine makes some writes slow, but only a slow disk makes them all so.
    */
   OptionalLong takeQuickestWriteNanos();
+
+  /**
+   * When a leader is lost, the replica whose node has run longest stands first, since its code is
+   * the warmest. The function gives when a node started, or 0 for long ago, and must not block.
+   */
+  void preferSeniors(ToLongFunction<String> startedMillis);
 
   /** Closes the logs that are still open. */
   @Override

@@ -15,9 +15,14 @@ import java.util.Map;
  * misspelt filter would widen a listing, and a misplaced idempotency key would double a write.
  */
 final class QueryNames {
+  /** Read when the first query comes, since that would be a twentieth of a node's start. */
+  private static final class Described {
+    static final QueryNames NAMES = new QueryNames(OpenApi.asWritten());
+  }
+
   private final Map<String, List<String>> byEndpoint = new HashMap<>();
 
-  QueryNames(JsonNode description) {
+  private QueryNames(JsonNode description) {
     for (var path : description.path("paths").properties()) {
       // Other products' clients call the rest, such as /mcp and /metrics, and may add their own.
       if (path.getKey().startsWith("/v1/")) {
@@ -42,8 +47,8 @@ final class QueryNames {
   }
 
   /** The path is as it was mounted. */
-  void check(HttpMethod method, String path, RoutingContext context) {
-    List<String> known = context.request().query() == null ? null : byEndpoint.get(method + path);
+  static void check(HttpMethod method, String path, RoutingContext context) {
+    List<String> known = context.request().query() == null ? null : Described.NAMES.byEndpoint.get(method + path);
     if (known == null) {
       return;
     }

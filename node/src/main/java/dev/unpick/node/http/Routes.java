@@ -48,7 +48,6 @@ public final class Routes {
   private final Rates rates;
   private final InstantSource clock;
   private final Bodies bodies = new Bodies();
-  private final QueryNames queryNames = new QueryNames(OpenApi.asWritten());
   private final Semaphore running = new Semaphore(MAX_RUNNING);
   private final Semaphore buildingLarge = new Semaphore(MAX_BUILDING_LARGE, true);
   private final Semaphore anonymous = new Semaphore(MAX_ANONYMOUS);
@@ -200,7 +199,7 @@ public final class Routes {
             context -> {
               context.response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
               try {
-                queryNames.check(HttpMethod.POST, path, context);
+                QueryNames.check(HttpMethod.POST, path, context);
                 handler.accept(context, bodies.allowance);
               } catch (RefusedException e) {
                 Responses.refuse(context.response(), e.refusal());
@@ -218,7 +217,7 @@ public final class Routes {
         .read(context)
         .map(
             body -> {
-              queryNames.check(method, path, context);
+              QueryNames.check(method, path, context);
               handler.accept(context, body);
               return body;
             })

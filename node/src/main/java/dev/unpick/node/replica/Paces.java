@@ -22,6 +22,9 @@ final class Paces {
   /** On a busy machine the warm-up may never end. */
   static final int COLD_ROUNDS = 20;
 
+  /** After this many, one node is as warm as another. */
+  static final int YOUNG_ROUNDS = 60;
+
   private static final long SLOW_WRITE_NANOS = Duration.ofMillis(20).toNanos();
   private static final int SLOW_DISK_TIMES = 4;
   private static final int FRESH_ROUNDS = 4;
@@ -30,9 +33,10 @@ final class Paces {
   private static final int WRITE_ROUNDS = 10;
 
   /** A write time of 0 is unknown. */
-  private record Pace(boolean quick, boolean warm, long writeNanos, long round) {}
+  private record Pace(boolean quick, boolean warm, long writeNanos, long startedMillis, long round) {}
 
   private final PauseMeter pauses;
+  private final long startedMillis;
   private final Map<String, Pace> fellows = new ConcurrentHashMap<>();
   private volatile BooleanSupplier warmedUp = () -> true;
   private volatile long round;
@@ -40,7 +44,8 @@ final class Paces {
   private long lastWriteNanos;
   private long lastWriteRound;
 
-  Paces(PauseMeter pauses) {
+  Paces(PauseMeter pauses, long startedMillis) {
+    this.startedMillis = startedMillis;
     this.pauses = pauses;
   }
 
@@ -65,12 +70,23 @@ final class Paces {
   }
 
   byte[] own() {
-    return new Encoder().flag(pauses.isQuick()).flag(isWarm()).number(writeNanos).toBytes();
+    return new Encoder().flag(pauses.isQuick()).flag(isWarm()).number(writeNanos).number(startedMillis()).toBytes();
   }
 
   void heard(String peer, byte[] pace) {
     var in = new Decoder(pace);
-    fellows.put(peer, new Pace(in.flag(), in.flag(), in.number(), round));
+    fellows.put(peer, new Pace(in.flag(), in.flag(), in.number(), in.number(), round));
+  }
+
+  /** When this node started, or 0 if that was long ago. */
+  long startedMillis() {
+    return round < YOUNG_ROUNDS ? startedMillis : 0;
+  }
+
+  /** The same of a fellow, and 0 if it has not said. */
+  long startedMillis(String peer) {
+    Pace pace = fellows.get(peer);
+    return pace == null ? 0 : pace.startedMillis;
   }
 
   /** The quickest of its log's writes in the last two seconds that had any, or 0. */

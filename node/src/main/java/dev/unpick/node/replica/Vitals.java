@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import java.lang.management.ManagementFactory;
 import dev.unpick.replication.link.Links;
 import java.util.List;
 import java.util.OptionalLong;
@@ -18,7 +19,7 @@ public final class Vitals {
     this.links = links;
     this.inboxes = inboxes;
     pauses = new PauseMeter(sharesCores);
-    paces = new Paces(pauses);
+    paces = new Paces(pauses, ManagementFactory.getRuntimeMXBean().getStartTime());
     handBacks = new HandBacks(paces::isColder);
     pauses.watchUntil(stopped);
     // Such nodes keep each other waiting for long, and would have many peers to ping.
@@ -31,6 +32,11 @@ public final class Vitals {
   void keepUp(OptionalLong quickestWrite) {
     paces.keepUp(quickestWrite);
     handBacks.endRound();
+  }
+
+  /** When a node's process started, or 0 for long ago. */
+  long startedMillis(String node) {
+    return node.equals(links.self()) ? paces.startedMillis() : paces.startedMillis(node);
   }
 
   /** Other nodes keep their busy leaders until then, but not for long. */

@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import java.util.function.BooleanSupplier;
 import dev.unpick.model.store.CommitTime;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -10,14 +11,16 @@ import java.util.function.Supplier;
 /**
  * What a node must learn from outside its disk before it leads, or sends outside effects.
  *
+ * @param isAsking whether it has just started, and is still asking what was deployed meanwhile
  * @param lacksDeployment by group, whether it may need a deployment that the node does not run
  * @param keepsUpWith by its serial, whether the node runs a deployment or awaits its turn for it
  * @param backedUp asks the backup for each group's last commit, and fails if there is no answer
  */
 public record Witnesses(
+    BooleanSupplier isAsking,
     IntPredicate lacksDeployment,
     LongPredicate keepsUpWith,
     Supplier<CompletableFuture<Map<Integer, CommitTime>>> backedUp) {
   static final Witnesses NONE =
-      new Witnesses(_ -> false, _ -> true, () -> CompletableFuture.completedFuture(Map.of()));
+      new Witnesses(() -> false, _ -> false, _ -> true, () -> CompletableFuture.completedFuture(Map.of()));
 }

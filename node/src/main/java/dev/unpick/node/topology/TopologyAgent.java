@@ -141,11 +141,17 @@ public final class TopologyAgent implements AutoCloseable {
         round < MAX_COMPARING_ROUNDS && local.isUncompared() && !timer.isShutdown();
         round++) {
       List<String> nodes = local.layout().groups().getFirst().nodeNames();
-      if (nodes.stream().filter(compared::contains).count() > nodes.size() / 2) {
-        break;
-      }
       for (String node : nodes) {
-        var _ = askForLater(node).thenRun(() -> compared.add(node));
+        var _ =
+            askForLater(node)
+                .thenRun(
+                    () -> {
+                      compared.add(node);
+                      List<String> now = local.layout().groups().getFirst().nodeNames();
+                      if (now.stream().filter(compared::contains).count() > now.size() / 2) {
+                        local.compared();
+                      }
+                    });
       }
       LockSupport.parkNanos(TopologyController.BUSY_ROUND.toNanos());
     }

@@ -12,7 +12,7 @@ class PacesTest {
   private static final List<String> MEMBERS = List.of("0", "1", "2");
 
   private final List<PauseMeter> meters = Stream.generate(() -> new PauseMeter(false)).limit(3).toList();
-  private final List<Paces> nodes = meters.stream().map(Paces::new).toList();
+  private final List<Paces> nodes = meters.stream().map(it -> new Paces(it, 1 + meters.indexOf(it))).toList();
   private final Paces own = nodes.getFirst();
 
   /** With each node's quickest write. 0 is for none. */
@@ -61,6 +61,14 @@ class PacesTest {
     for (int times = 0; times < 10; times++) {
       meters.get(node).wokeAfter(Duration.ofMillis(millis).toNanos());
     }
+  }
+
+  @Test
+  void aNodesStartCountsOnlyWhileItIsYoung() {
+    rounds(1, 1, 1, 1);
+    assertThat(List.of(own.startedMillis(), own.startedMillis("2"))).containsExactly(1L, 3L);
+    rounds(Paces.YOUNG_ROUNDS, 1, 1, 1);
+    assertThat(List.of(own.startedMillis(), own.startedMillis("2"))).containsOnly(0L);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.unpick.replication.raft;
 
+import java.util.Comparator;
 import dev.unpick.replication.Position;
 import dev.unpick.replication.ReplicatedLog;
 import java.util.ArrayList;
@@ -16,6 +17,9 @@ import java.util.List;
 final class Elections {
   // Counted in ticks, not in time, so that a pause of this process does not accuse the leader.
   private static final int SILENT_TICKS = 8;
+
+  /** After a start. If the group has a leader, that has tried to reach this replica by then. */
+  private static final int FIRST_TICKS = 2;
 
   /** How long a candidate waits for votes. A slow disk must fit in. */
   private static final int ROUND_TICKS = 10;
@@ -35,7 +39,7 @@ final class Elections {
   private final DiskGate gate;
   private final MarkSerials serials;
   private final Applier applier;
-  private int quietTicks;
+  private int quietTicks = SILENT_TICKS - FIRST_TICKS;
   private boolean eager;
 
   /** Only the attempt that was planned last is made. */
@@ -88,6 +92,7 @@ final class Elections {
     }
     List<String> candidates = new ArrayList<>(consensus.members().voters());
     candidates.remove(consensus.leader());
+    candidates.sort(Comparator.comparingLong(host::startedMillis));
     // One that still has much to apply goes last: it would win, and then keep writers waiting.
     boolean isBehind =
         consensus.last().index() - applier.applied().index() > 2 * ReplicatedLog.MAX_PROPOSALS;

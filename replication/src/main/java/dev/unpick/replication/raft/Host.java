@@ -52,4 +52,9 @@ interface Host {
 
   /** A few entries have taken this long to reach the disk. */
   default void wrote(long nanos) {}
+
+  /** See {@link dev.unpick.replication.Replication#preferSeniors}. */
+  default long startedMillis(String node) {
+    return 0;
+  }
 }

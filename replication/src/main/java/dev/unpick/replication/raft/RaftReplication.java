@@ -1,5 +1,6 @@
 package dev.unpick.replication.raft;
 
+import java.util.function.ToLongFunction;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Replication;
@@ -46,6 +47,7 @@ public final class RaftReplication implements Replication {
   private final int logWindow;
   private final LongAccumulator quickestWrite = new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final GroupCommit groupCommit;
+  private volatile ToLongFunction<String> starts = _ -> 0;
   private final Host host = new ThisProcess();
   private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
   private volatile boolean closed;
@@ -116,6 +118,11 @@ public final class RaftReplication implements Replication {
   }
 
   @Override
+  public void preferSeniors(ToLongFunction<String> startedMillis) {
+    starts = startedMillis;
+  }
+
+  @Override
   public OptionalLong takeQuickestWriteNanos() {
     long nanos = quickestWrite.getThenReset();
     return nanos == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(nanos);
@@ -157,6 +164,11 @@ public final class RaftReplication implements Replication {
   private final class ThisProcess implements Host {
     private final Heartbeats heartbeats = new Heartbeats(this::send);
     private final LargeAppends largeAppends = new LargeAppends();
+
+    @Override
+    public long startedMillis(String node) {
+      return starts.applyAsLong(node);
+    }
 
     @Override
     public void wrote(long nanos) {
