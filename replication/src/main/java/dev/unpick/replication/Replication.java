@@ -1,10 +1,10 @@
 package dev.unpick.replication;
 
-import java.util.function.ToLongFunction;
 import dev.unpick.replication.disk.SharedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 
 /** One node's replicas of any number of replicated logs. Any thread may call it. */
 public interface Replication extends AutoCloseable {

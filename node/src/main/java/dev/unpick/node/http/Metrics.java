@@ -89,7 +89,8 @@ final class Metrics {
               "unpick.write.stage", "Where writes spend their time in its leaders", "stage", name));
     }
     groups
-        .vitals().writeStages()
+        .vitals()
+        .writeStages()
         .tell(
             (stage, nanos) ->
                 requireNonNull(stages.get(stage)).record(nanos, TimeUnit.NANOSECONDS));

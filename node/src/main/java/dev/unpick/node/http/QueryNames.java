@@ -48,7 +48,8 @@ final class QueryNames {
 
   /** The path is as it was mounted. */
   static void check(HttpMethod method, String path, RoutingContext context) {
-    List<String> known = context.request().query() == null ? null : Described.NAMES.byEndpoint.get(method + path);
+    List<String> known =
+        context.request().query() == null ? null : Described.NAMES.byEndpoint.get(method + path);
     if (known == null) {
       return;
     }

@@ -13,8 +13,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How quick this node and its fellows are, as they tell each other each second. A node is slow only
- * beside most of a group, so a cluster that is slow all over moves no leader. Thread-safe.
+ * How quick and how warm this node and its fellows are, as they tell each other each second. A node
+ * is slow only beside most of a group, so a cluster that is slow all over moves no leader.
+ * Thread-safe.
  */
 final class Paces {
   static final String SLOW_DISK = "Its disk is much slower than the other replicas'";
@@ -33,7 +34,8 @@ final class Paces {
   private static final int WRITE_ROUNDS = 10;
 
   /** A write time of 0 is unknown. */
-  private record Pace(boolean quick, boolean warm, long writeNanos, long startedMillis, long round) {}
+  private record Pace(
+      boolean quick, boolean warm, long writeNanos, long startedMillis, long round) {}
 
   private final PauseMeter pauses;
   private final long startedMillis;
@@ -70,7 +72,12 @@ final class Paces {
   }
 
   byte[] own() {
-    return new Encoder().flag(pauses.isQuick()).flag(isWarm()).number(writeNanos).number(startedMillis()).toBytes();
+    return new Encoder()
+        .flag(pauses.isQuick())
+        .flag(isWarm())
+        .number(writeNanos)
+        .number(startedMillis())
+        .toBytes();
   }
 
   void heard(String peer, byte[] pace) {

@@ -1,7 +1,7 @@
 package dev.unpick.node.replica;
 
-import java.lang.management.ManagementFactory;
 import dev.unpick.replication.link.Links;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;

@@ -1,9 +1,9 @@
 package dev.unpick.node.replica;
 
-import java.util.function.BooleanSupplier;
 import dev.unpick.model.store.CommitTime;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -22,5 +22,6 @@ public record Witnesses(
     LongPredicate keepsUpWith,
     Supplier<CompletableFuture<Map<Integer, CommitTime>>> backedUp) {
   static final Witnesses NONE =
-      new Witnesses(() -> false, _ -> false, _ -> true, () -> CompletableFuture.completedFuture(Map.of()));
+      new Witnesses(
+          () -> false, _ -> false, _ -> true, () -> CompletableFuture.completedFuture(Map.of()));
 }

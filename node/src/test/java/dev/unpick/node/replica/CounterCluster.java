@@ -103,7 +103,8 @@ final class CounterCluster implements AutoCloseable {
     running.put(
         name,
         new HostedGroups(
-            new Witnesses(() -> false, _ -> name.equals(behind), _ -> true, Witnesses.NONE.backedUp()),
+            new Witnesses(
+                () -> false, _ -> name.equals(behind), _ -> true, Witnesses.NONE.backedUp()),
             config,
             (_, _, _, store, term, _, _) ->
                 new CounterMachine(store, term, () -> onHold.run(), lineage -> resumedAt = lineage),

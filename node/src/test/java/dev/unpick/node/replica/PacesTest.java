@@ -11,8 +11,10 @@ import org.junit.jupiter.api.Test;
 class PacesTest {
   private static final List<String> MEMBERS = List.of("0", "1", "2");
 
-  private final List<PauseMeter> meters = Stream.generate(() -> new PauseMeter(false)).limit(3).toList();
-  private final List<Paces> nodes = meters.stream().map(it -> new Paces(it, 1 + meters.indexOf(it))).toList();
+  private final List<PauseMeter> meters =
+      Stream.generate(() -> new PauseMeter(false)).limit(3).toList();
+  private final List<Paces> nodes =
+      meters.stream().map(it -> new Paces(it, 1 + meters.indexOf(it))).toList();
   private final Paces own = nodes.getFirst();
 
   /** With each node's quickest write. 0 is for none. */

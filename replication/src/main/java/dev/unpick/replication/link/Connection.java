@@ -269,9 +269,9 @@ final class Connection implements Cork.Flushable {
       ByteBuffer bytes = loop.scratch();
       int count = tls == null ? channel.read(bytes) : tls.open(channel, bytes, this::flush);
       if (count > 0) {
- heard = true;
- onHeard.run();
- }
+        heard = true;
+        onHeard.run();
+      }
       receive(bytes.flip());
       if (count < 0) {
         close("the peer closed the connection");

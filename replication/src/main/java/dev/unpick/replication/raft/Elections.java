@@ -1,9 +1,9 @@
 package dev.unpick.replication.raft;
 
-import java.util.Comparator;
 import dev.unpick.replication.Position;
 import dev.unpick.replication.ReplicatedLog;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**

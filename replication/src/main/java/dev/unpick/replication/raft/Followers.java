@@ -38,6 +38,9 @@ final class Followers {
 
   private static final int MAX_SPARED_ENTRIES = 32;
 
+  /** Nodes that were started together differ by less. */
+  private static final long MUCH_YOUNGER_MILLIS = 10_000;
+
   /** Stands for MicroRaft's flow control number in a request that MicroRaft did not make. */
   private static final long OWN_REQUEST = 0;
 
@@ -244,7 +247,16 @@ final class Followers {
         && !writes.isCacheHalfFull()
         && isMajority(
             other ->
-                !other.equals(spare) && !other.stalled && !other.spared && other.sentIndex >= last);
+                !other.equals(spare)
+                    && !other.stalled
+                    && !other.spared
+                    && other.sentIndex >= last
+                    && !isMuchYounger(other, spare));
+  }
+
+  /** The one that is spared lacks the latest entries, and so cannot win the next election. */
+  private boolean isMuchYounger(Follower one, Follower other) {
+    return host.startedMillis(one.name) - host.startedMillis(other.name) > MUCH_YOUNGER_MILLIS;
   }
 
   private void catchUp(Follower follower) {

@@ -1,6 +1,5 @@
 package dev.unpick.replication.raft;
 
-import java.util.function.ToLongFunction;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Replication;
@@ -22,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Replication} on MicroRaft, with every group on the node's one set of links. */

@@ -312,6 +312,26 @@ class MoveSimulationTest extends SimulatedGroup {
     write(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theNodeThatHasRunLongestTakesOver(int young) throws IOException {
+    found(1);
+    write(1);
+    network.runFor(2000);
+    String lost = leader().name;
+    List<String> followers = names("abc".replace(lost, ""));
+    network.startedMillis.put(followers.get(young), 1_000_000L);
+    for (int entry = 0; entry < 200; entry++) {
+      var _ = leader().write();
+      network.runFor(10);
+    }
+
+    cluster.kill(lost);
+    write(1);
+
+    assertThat(leader().name).isEqualTo(followers.get(1 - young));
+  }
+
   @Test
   void aDiskIsCalledSlowOnlyWhileOthersAreQuicker() throws IOException {
     found(1);

@@ -27,6 +27,8 @@ final class SimulatedNetwork {
   /** The longest that a node's background tasks wait. Its writes are lost if it stops meanwhile. */
   final Map<String, Integer> diskMillis = new HashMap<>();
 
+  final Map<String, Long> startedMillis = new HashMap<>();
+
   /** The last entry that gets through to a node, as if its link were slow. */
   final Map<String, Long> appendLimit = new HashMap<>();
 
@@ -182,6 +184,11 @@ final class SimulatedNetwork {
       @Override
       public void schedule(long millis, Runnable task) {
         after(millis, task);
+      }
+
+      @Override
+      public long startedMillis(String node) {
+        return startedMillis.getOrDefault(node, 0L);
       }
 
       @Override
