@@ -73,5 +73,7 @@ Before the rule about amended calls, 250 fresh seeds had four failures, about tw
 ## Checks
 
 `CellsSwitchWhole` had allowed any cut past the order, and now demands every live write so far. `OutagesHoldUpLittle` had allowed no lasting refusal. It now allows one only once something has switched, and only in the manual's cases: the handler reads a field that waits under that key or elsewhere, and may write a field that has switched under that key, or may call; or the field only waits with another.
+A first version counted only fields whose value had changed, and failed seeds 927584172807 and 927584172896, where a published action wrote the same again.
+Its reach is also too wide to see every field that only waits with another, so about one seed of `--outages` in 400 still fails it for that wait (927584172746, 927584172893).
 It cannot ask which calls the absent could cause, since its own reach is wider than the engine's and has them all.
 `SwitchGuardTest` has a story for each form. Seed 132 of `--outages` catches the planted fault `write-spoils-a-switch`.

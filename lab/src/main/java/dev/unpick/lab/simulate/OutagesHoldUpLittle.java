@@ -8,6 +8,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
@@ -111,22 +112,23 @@ final class OutagesHoldUpLittle implements Checker {
         .filter(it -> it.partition() == partition)
         .map(it -> Objects.requireNonNull(archive(partition).revised(it.position())))
         .filter(it -> it.action().key().equals(key))
-        .forEach(it -> addChangedFields(service, it, switched));
+        .forEach(it -> addWrittenFields(service, it, switched));
     return !published.isEmpty()
         && Reach.follow(absent, application, replicas.stores())
             .mayHoldUp(service, invoke.handler(), key, switched);
   }
 
-  /** Those of the writes that an action's last revision has changed. */
-  private static void addChangedFields(Deployment service, Revised revised, Set<String> fields) {
-    int count = revised.revisions().size();
-    List<Write> was =
-        (count == 1 ? revised.action().run() : revised.revisions().get(count - 2).run()).writes();
-    List<Write> is = revised.current().writes();
-    for (Write write : Stream.concat(was.stream(), is.stream()).toList()) {
+  /** A field switches with a published action that writes it, even to the value that it had. */
+  private static void addWrittenFields(Deployment service, Revised revised, Set<String> fields) {
+    List<Write> writes =
+        Stream.concat(
+                Stream.of(revised.action().run()), revised.revisions().stream().map(Revision::run))
+            .flatMap(run -> run.writes().stream())
+            .toList();
+    for (Write write : writes) {
       int table = write.row().table();
       for (int cell = 0; cell <= service.table(table).fields().size(); cell++) {
-        if (write.touches(cell) && !(was.contains(write) && is.contains(write))) {
+        if (write.touches(cell)) {
           fields.add(service.cellName(table, cell));
         }
       }
