@@ -542,6 +542,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2140: The manual's step overwrote a joined node's file](N2140-manual-overwrites-a-joined-file.md)
 - [N2683: `attach remove` fails on a table name with no UTF-8 form (open)](N2683-remove-fails-on-a-legacy-name.md)
 - [N2684: Old copies in a table with no key raise needless decisions (open)](N2684-old-copies-are-each-asked.md)
+- [The mirror said that it was current after its own write had set off a change to another row](mirror-misses-a-triggers-other-rows.md)
 
 ## Backup, restores and lost history
 
@@ -661,6 +662,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2525: Readers of writes that a loss had left awaited `read-lost`](N2525-needless-read-lost.md)
 - [N2633: A stale bundle could block a session for good](N2633-stale-bundle-blocks-a-session.md)
 - [N2555: backup status said that nothing could be restored, though something could](N2555-status-says-nothing-can-be-restored.md)
+- [A lost repair's compensation waited for ever](claim-of-a-discarded-number.md)
+- [A second loss paid twice](second-loss-hides-the-first.md)
 
 ## Replicas, disks and moves
 
@@ -923,3 +926,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [K305: verify passed an outside effect with any status](K305-verify-takes-any-status.md)
 - [K308: verify signed VERIFIED for a repair that it judged by values only](K308-verify-passes-unjudged-questions.md)
 - [N2554: a jar's setting could open the signing key to the replay](N2554-setting-opens-the-signing-key.md)
+- [Two checks misjudged a repair whose end the coordinator had lost](ends-that-a-coordinator-has-lost.md)
+- [The check of relapses took an overtaken repair for a later one](relapse-check-and-overtaking.md)

@@ -1,4 +1,4 @@
-# K116: A lost repair's compensation waited for ever
+# A lost repair's compensation waited for ever
 
 - **Found by.** The simulator, seed 644010694414.
 - **Cause.** A resumed coordinator gave a lost repair's number to a new one before any partition had reported, and that one was discarded. The lost repair's effects claim under that number. They passed the new one's limit, and a discarded repair neither showed that nor took an approval.
