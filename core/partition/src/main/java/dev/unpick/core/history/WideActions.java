@@ -16,8 +16,10 @@ public final class WideActions implements Function<Position, @Nullable Revised> 
   private static final int WIDE_BYTES = 8 << 10;
   private static final int MOST_BYTES = 16 << 20;
 
+  private record Kept(Revised action, long bytes) {}
+
   private final Function<Position, @Nullable Revised> source;
-  private final LinkedHashMap<Position, Revised> kept = new LinkedHashMap<>(0, 0.75f, true);
+  private final LinkedHashMap<Position, Kept> kept = new LinkedHashMap<>(0, 0.75f, true);
   private long bytes;
 
   public WideActions(Function<Position, @Nullable Revised> source) {
@@ -26,17 +28,19 @@ public final class WideActions implements Function<Position, @Nullable Revised> 
 
   @Override
   public @Nullable Revised apply(Position position) {
-    Revised action = kept.get(position);
-    if (action == null) {
-      action = source.apply(position);
-      if (action != null && weight(action) >= WIDE_BYTES) {
-        kept.put(position, action);
-        bytes += weight(action);
+    Kept found = kept.get(position);
+    if (found != null) {
+      return found.action;
+    }
+    Revised action = source.apply(position);
+      long weight = action == null ? 0 : weight(action);
+      if (action != null && weight >= WIDE_BYTES) {
+        kept.put(position, new Kept(action, weight));
+        bytes += weight;
         while (bytes > MOST_BYTES && kept.size() > 2) {
-          bytes -= weight(kept.pollFirstEntry().getValue());
+          bytes -= kept.pollFirstEntry().getValue().bytes;
         }
       }
-    }
     return action;
   }
 
