@@ -95,6 +95,41 @@ The aim was 90,000 lines in 60 s, and that is missed. The larger run shared its 
 A database is one partition key, each changed transaction adds a step, and the six groups were kept one after another.
 With rules, placing and billing orders ran at 0.66 of the rate of a plain database, as the median of three noisy rounds with the nodes on the same cores. The aim was 0.70.
 
+### The bound
+
+Both aims are still missed. The real orders give at most 67,571 wrong lines, so larger runs repeat them under new numbers.
+
+| Orders, and wrong lines | Machine | Rows right, all settled |
+|---|---|---|
+| 2,000, and 14,956 | 32 quiet cores, three alternating runs | Before the change below 6.8 to 8.9 s, and 15.3 to 19.0 s. After it 7.7 to 8.5 s, and 16.2 to 18.5 s |
+| 4,000, and 29,784 | 8 crowded cores, one run each, under a profiler | Before 38 s and 85 s. After 28 s and 59 s |
+| 12,000, and 91,330 | The same cores, one run, before | 245 s and 524 s. Nothing was wrong, and `verify` signed it in 41 s |
+| 12,000 | 32 quiet cores, one run, after | It was stopped at 270 s, with the night included, and had not settled |
+
+The guess was the adapter's undos. The profile has the database's one partition thread instead, and 60% of that in the search for effects that hang on open decisions.
+An order refers to its items, whose stock every order changes, so nearly all of the night hangs on any decision. The search decoded an order again for each item that led to it. It now skips an action that it has visited, and weighs each once.
+That took its samples from 1,886 to 936, and the leader's CPU time from 93 s to 67 s. On the quiet machine it gained nothing that shows at 2,000 orders. The measured form also skipped decisions that had been visited, which was not kept.
+
+The search is still half of that thread, and runs again after each group that is kept. Next would be to follow only the reads that can change a call, which in a database are the rules' sources.
+The adapter also reads the journal and all rulings from the first undone transaction on, in each round. That was 40% of its undo thread, and grows with the square of a repair.
+
+Placing and billing orders ran at 0.56 to 0.70 of a plain database's rate on the quiet machine, in six runs with a median of 0.61. The rules are not the cause. This is the server process's CPU time for an order of 20 lines and its bill, which write 43 rows.
+Each figure is the mean of three rounds of 250, with the databases taking turns order by order, on PostgreSQL 15.
+
+| Triggers | Milliseconds |
+|---|---|
+| None | 4.6 |
+| One that only returns | 4.9 |
+| With the checks of the name, the nesting and the statement | 5.7 |
+| With the row's images and their insert, which is all of the recording | 7.2 |
+| With the rules too | 7.3 |
+| The recording, with its values put into variables first | 7.2 |
+| The recording, without asking for the call stack | 7.1 |
+
+0.70 needs 6.6 ms. Neither small change comes near, since the images and their insert alone take 36 microseconds a row. A trigger in C, which hosted databases refuse, or the write-ahead log in place of triggers would avoid that. Neither was tried.
+
+### Competing writers
+
 With eight competing writers, 4 to 8 of 240 orders ended otherwise than a serial judge had them, and the repair's lists named each (`NightTest`).
 The first form of that test failed on an order that nothing named. An edit had run before its order was committed, and so had changed no row: the database was not serial there, with or without a repair.
 

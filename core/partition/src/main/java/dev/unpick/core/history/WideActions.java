@@ -33,14 +33,14 @@ public final class WideActions implements Function<Position, @Nullable Revised> 
       return found.action;
     }
     Revised action = source.apply(position);
-      long weight = action == null ? 0 : weight(action);
-      if (action != null && weight >= WIDE_BYTES) {
-        kept.put(position, new Kept(action, weight));
-        bytes += weight;
-        while (bytes > MOST_BYTES && kept.size() > 2) {
-          bytes -= kept.pollFirstEntry().getValue().bytes;
-        }
+    long weight = action == null ? 0 : weight(action);
+    if (action != null && weight >= WIDE_BYTES) {
+      kept.put(position, new Kept(action, weight));
+      bytes += weight;
+      while (bytes > MOST_BYTES && kept.size() > 2) {
+        bytes -= kept.pollFirstEntry().getValue().bytes;
       }
+    }
     return action;
   }
 
