@@ -39,4 +39,4 @@ One node of 256 MB with one replica, the start cache and only the quick compiler
 | Its first leaders then stood back, one after another, since each node was still asking what had been deployed. That looked at its answers only every 200 ms | The answer counts at once, and a leader waits up to 0.5 s for it |
 | The OpenAPI file was parsed at each start, and the log's and the watchdogs' classes were not in the cache | The first query reads it, and the rehearsal loads them |
 
-None of these was timed by itself.
+**None of these was timed against the old build, or on the fleet.** With all but the sparing, a group that was killed whole acknowledged nothing for 2.7 and 2.9 s, on eight crowded cores.

@@ -41,3 +41,9 @@ A request to that node fails at once as undelivered, unless a third node can rea
 - **Going back.** Busy leaders wait for the first round of the returning node's drill, and then go in a window that doubles each second. A fixed pace would take minutes for 300 groups.
 
 In one fault run on eight busy cores, with repairs under way, another node led after 2.4 and 4.2 s of running half the time, and after 3.7 s of slow syncs. The run was right.
+
+With the rule as it now is, a second run had eleven such faults that took effect. Running half the time took 2.5 to 4.3 s in four, and 9.5 s in one. That came a second after a fellow had been slow,
+which then does not count as quick for some seconds. Slow syncs took 2.4 to 4.0 s in six.
+
+One small run of `lab bench zone` on the same cores (a twentieth of the night, 500 writes a second) had a longest write of 901 ms, and none unserved. **No run of the old build stood beside it, and
+none was at full size.**
