@@ -41,6 +41,7 @@ Records of `lab bench old`, in bytes an action. Closing was timed in CPU on a cr
 
 The study expected 19 bytes of index, and we got 23.5 (42 while open). It had dropped the keys from runs of many days. A day's run repeats each principal and row, and its first clock value takes five bytes.
 That share falls as slices grow: it was 34.4 at 3 million actions. With it, level 3 alone missed both targets by a byte or two, which is why blocks are joined in pairs.
+With 1 byte of RocksDB, a closed action takes 93 bytes with UUIDs and 73 with short keys, for targets of 95 and 75. Both are sums: the records were closed again from every tenth slice, and the short keys' figure takes its index from the load with UUIDs, whose terms are the same.
 The benchmark loads its history in bursts, so its clock values are closer together than real ones, which flatters old and new alike.
 
 Each slice begins without a dictionary, so a quiet store's open slices compress worse than before: 77 bytes against 62 at 20,000 actions a day, and 100 against 97 at 200,000.
@@ -57,6 +58,24 @@ The study's program plays 9 million real records into a store, takes 720 bases a
 
 So the wait went with the rule about the backlog alone, and the slow searches with closing.
 
+## Ninety days
+
+Three unchanged nodes kept 30 days and a backup of one, on clocks that skipped an hour after each 450 writes. A repair ran each day. No write failed, `verify` passed, and a restore gave equal rows. One run, sampled every five days from day 35 to day 90:
+
+| | Least | Most | On day 90 |
+|---|---|---|---|
+| One node's history, MB | 54.2 | 58.6 | 55.9 |
+| Its history files | 239 | 279 | 239 |
+| Its heap, MB | 78 | 91 | 83 |
+| Its descriptors | 333 | 372 | 346 |
+| The backup's history, MB | 56.2 | 57.7 | 57.5 |
+| The backup's history files | 304 | 344 | 332 |
+
+Nothing trends up, and each stays within 8% of the middle of its range. But only the bytes have their most within 10% of their least. The Raft log (66 to 215 MB) and RocksDB (4 to 10 MB) follow cycles of their own, which are large beside so little history.
+`SlicedBackupTest` counts the same for a store and its backup alone.
+
+With slices of five seconds, `lab faults --restores` (two restores) and `--backup` (five faults, one a troubled refill) were right. Their stores ended with 78% and 91% of their actions in closed slices.
+
 ## What thirty runs cost a repair
 
 A search for a row's next write or read must look into every later slice that has the row. We asked both for each write of a night, 29 days back in 30 million actions, and counted reads of the index.
@@ -72,6 +91,8 @@ The comparison merges the same postings into runs of 18, 6 and 3 days, as 0.6.0 
 
 **So the aim that these reads get little dearer is missed: there are two to three times as many.** The study had counted on smaller filters, but a filter is no help for a row that is touched every day in other cells, as this benchmark's damaged orders are.
 
+What that does to `repair_s` was not timed.
+
 | Not built | Why |
 |---|---|
 | A directory for each six closed slices, with each term's masks by slice | It would give back most of the reads. By our estimate it adds 6 bytes an action at this size, which misses that target, and a third kind of file |
@@ -84,6 +105,7 @@ The comparison merges the same postings into runs of 18, 6 and 3 days, as 0.6.0 
 - The first tests of crashes and refills closed nothing. A store's first slice lasts a day, and the random work covered less. One assertion that something had closed showed it.
 - So did the first fault run: its loaded history had begun a slice that lasted until midnight. A slice now ends early once slices are to be shorter, which a lowered retention needs too.
 - To have slices close in a fault run, we first shortened the keys' lifetime. But the run repeats writes of any age. `RapidSlices` shortens only the slices, and keeps the keys in them. Dropping keys is therefore met only by tests and by skipping clocks.
+- Keys now age on each tick, in a value that is saved only with the next batch. A repeat writes no batch, so a new leader lost that time, and `WrongClockTest` failed. A keyed request saves it again.
 
 ## For erasure
 
