@@ -113,6 +113,34 @@ Still lenient: a payment that either of two waiting repairs could have made is h
 | `c9a8163f3` | 526274 | The defaults | 13,183 | 224 | 19 | Right |
 | `c9a8163f3` | 310685 | `SHAPE=split ISLAND=ord PHASES=2 SLOW=resume` | 7,907 | 131 | 8, with three resumes | **Wrong, and the product's:** two bills stood whose orders were lost |
 | `c9a8163f3` | 257912 | `SHAPE=free` | 12,195 | 180 | 18 | Right |
+| `45e104a3b` | 884289 | `inv` resumed | 8,136 | 135 | 11 | **Wrong:** two payments were made twice |
+| `45e104a3b` | 498243 | `bill` resumed | 9,679 | 82 | 14 | **Wrong:** calls never ran, and a repair never ended |
+| `6bd414ad4` | 967979 | The coordinator resumed | 7,559 | 94 | 11 | Right, but values are not judged after that |
+| `6bd414ad4` | 502381 | `SHAPE=split DEEP=1 TWO=100` | 6,894 | 93 | 15 | Right |
+| `823ae7737` | 131542 | `bill` resumed | 9,050 | 115 | 13 | Right |
+| `823ae7737` | 837262 | `inv` resumed | 8,332 | 143 | Three resumes | Wrong as it ran, and the model's fault: a reader that ran again saw a cut-off leader's write |
+| `823ae7737` | 824997 | `ord` resumed | 8,884 | 142 | 10 | **Wrong:** a new call was out of order, 22 decisions were needless, and serial numbers came twice |
+| `8685cb217` | 361468 | `SPIN=2000`, slices of 5 s | 10,901 | 136 | 16 | Right |
+| `4cf81f8f6` | 529590 | `ord` resumed | 8,175 | 119 | 10 | Right |
+| `4cf81f8f6` | 885393 | The defaults | 11,827 | 163 | 16 | **Wrong by the rule, and open:** see below |
+| `4cf81f8f6` | 91523 | `inv` resumed | 7,975 | 129 | 10 | Right |
 
-In the second, the survivor had been the leader when it was cut off, and went on appending for 0.7 s while the others elected one. The resume dated the loss from the end of that tail, so nothing looked for the calls of the first 0.4 s.
+In seed 310685 the survivor had been the leader when it was cut off, and went on appending for 0.7 s while the others elected one. The resume dated the loss from the end of that tail, so nothing looked for the calls of the first 0.4 s.
 The simulator had resumed only from prefixes of a log, and so could not meet this.
+Most later finds have [that root](resuming-from-a-replaced-leader.md). One double payment came from [a second loss](bugs/second-loss-hides-the-first.md#a-refused-charge-sent-again-in-two-histories). No seed was run twice.
+
+The model learnt three things from these runs. A cut-off leader's run of a request may stand in place of the one that was answered. A later repeat may find that run. And a reader that is run again may see its write.
+In 824997 one payment was missing too. The recorder had answered `happened` from a look that was two seconds old, before a take-back left.
+
+**Open.** In 885393 a take-back asked for EUR 43.16, was given that limit, and moved 47.96. The rest was a refused deposit, which an operator had meanwhile answered with `send`. So a person allowed each sum, but `repair cost` is past the limit, and the manual does not say that such an answer is outside it. The rule is unchanged.
+
+## The outside scripts
+
+Of 405, on cores that were several times overloaded:
+
+| Commit | Run | Right at once | The others |
+|---|---|---|---|
+| `c9a8163f3` | 246 | 236 | K4, K7 and N1113 take steps that the manual now refuses, and their replacements are right. K15 and N1020 lacked a tool, and K37 and N1602 ran out of time: each was right in a second run. N1513 found [a bug](bugs/N1513-python-decides-part.md). K42 is known. **K41 was wrong,** also on `4cf81f8f6`: its turns took 20 s and more, and no value had switched after five |
+| `3773b01ce` | 38 | 36 | N16 broke before its trigger, and was right on `4cf81f8f6`. N12 passed a limit of 400 s, and then ended right |
+
+The other 121, all numbered below N116, were not run.

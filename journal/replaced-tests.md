@@ -294,8 +294,8 @@ A model that wrote none of them read the changes from 44460707 to c9a8163f3 agai
 | `OutagesHoldUpLittle` | A write may wait for an absent service | Wider than the manual in three ways: any field of the key, any value that the handler could read, and any call. The first two are mended. **A handler with any call is still excused** |
 | `SecondDatabaseTest` | With no key the bot only inserts. No refusal is allowed | Follows the weakened promise, and is stricter for keys. `CopiesTest` demands each refusal, and a way out |
 | `CopiesTest`, `TrapsTest`, `MigrationsTest`, `ParentsTest`, `OrderOfChangesTest` | Keyless updates are refused. A wider integer and a new column no longer refuse | Follow the manual. The rows are asserted exactly |
-| `NightTest.twoRevocations…` | It approves what asks | The final rows, invoices and charges are exact. It took any request for approval as rightful |
-| `NightTest.withEightCompetingWriters…` | An edit waits for its order to commit | Right: no serial judge fits that. But it missed absent rows, and never showed that its judge fitted before the revocation |
+| `NightTest.twoRevocations…` | It approves what asks | The final rows, invoices and charges are exact. It took any request for approval as rightful, and now demands a passed limit |
+| `NightTest.withEightCompetingWriters…` | An edit waits for its order to commit | Right: no serial judge fits that. It missed absent rows, invoices and charges, and now compares them. **It does not show that its judge fitted before the revocation** |
 | `SelectiveRevocationTest.theMailOfASlip…` | It waits for the gate | As strict. It demands that a new leader sends nothing, and the same two mails in the end |
 | `RepairQuestionTest.oneThatHoldsEffects…` | Its order names an action that history lacks | The same assertions. The old setup is refused now |
 | `CallOrderTest`, `SlowJobsTest`, `Commander`, two planted faults | Cases of orders about a plan's own calls are deleted | Right: the order is refused, and a test demands that |
@@ -321,3 +321,25 @@ A model that wrote none of them read the changes from 44460707 to c9a8163f3 agai
 
 Not read: the oracle's `Hold` and `Released`, `NamesTest`, `ValuesTest`, `HistoryChoiceTest`, the changes of wording and to `kept`, and the planted faults that were fitted to moved lines.
 **Six of those have not been seen to be caught since:** `restore-holds-nothing`, `resend-on-a-guess`, `cluster/compensation-under-new-key`, `compensation-does-not-wait`, `one-approver-is-enough` and `moving-effect-outlives-a-loss`, which was caught only by hand.
+
+## After c9a8163f3
+
+The same reader, up to f3ffd4e60. It read these, and ran none.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `OutagesHoldUpLittle` | It goes field by field. A read of a value that only waits together with a held one may wait | Stricter, but **that wait is a weaker promise,** which the manual now states |
+| `LimitsHold` | A take-back keeps its earlier limit when its payer's approval lapses | As strict |
+| `RelapsesAreCounted` | An overtaken repair is followed by its epoch | As strict: overtaking renumbers orders |
+| `RevokedAgentsAreBlocked` | An unblocking stands though its end was lost | Weaker, and right: somebody ordered it |
+| The same | It passes over a partition's commits from a loss until its first message | Weaker. Right for a cut-off leader's last batches, **but it is so after every loss,** and would miss a write in a resumed partition's first batch |
+| `OrdersInForce`, `SimulationTest` | A revocation with any surviving revision must stand. An expected failure passes | Stricter |
+| `Setbacks` | Some resumes are from a cut-off leader | Stricter. **It leaves out a tail whose positions collide,** which only a test of the kit has |
+| Oracle: `Calls` | A lost action's call may pass kept ones | Weaker, and right: it ran in a history without them |
+| Oracle: `Hold` | A kept hold passes if its results are the kept run's | As strict on values |
+| Oracle: `Audit`, `Exemptions` | A refusal may gain its mark. Attached transactions are judged | Stricter |
+| `ChosenHistoryTest.soIsOneOf…` | It demands a committed balance of 0, where it counted the handler's runs | Right in kind, since a dropped batch runs a handler too. **The run that counted three refunds was not traced,** and the loser's refund is no longer asserted |
+| `UnblockTest`, `LateApprovalsTest` | They wait for another event | The same assertions |
+
+Not read: `PauseMeterTest`, `McpCitingTest`, `ReusedPositionsTest`, `AcceptanceTest`, `TurnsTest`, and the planted faults that follow moved code.
+The reader's own changes have had no second reader: `OutsideDecisions`, `ReportsAreExact`, `MoneyStartsFromTheLedger`, the script of K4, and the record check's three allowances for a cut-off leader.
