@@ -329,6 +329,7 @@ The same reader, up to f3ffd4e60. It read these, and ran none.
 | Test | What changed | Verdict |
 |---|---|---|
 | `OutagesHoldUpLittle` | It goes field by field. A read of a value that only waits together with a held one may wait | Stricter, but **that wait is a weaker promise,** which the manual now states |
+| The same (222024e83) | A field has switched if any published action wrote it | Weaker. Right for a write of the same value, since no action is published twice. **It also counts the fields of runs that earlier repairs replaced** |
 | `LimitsHold` | A take-back keeps its earlier limit when its payer's approval lapses | As strict |
 | `RelapsesAreCounted` | An overtaken repair is followed by its epoch | As strict: overtaking renumbers orders |
 | `RevokedAgentsAreBlocked` | An unblocking stands though its end was lost | Weaker, and right: somebody ordered it |
