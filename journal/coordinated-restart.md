@@ -34,3 +34,10 @@ And on several machines a new service must name its count.
 The check converts and opens hard-linked checkpoints of the node's stores. It does not read the Raft logs, or the jars of earlier deployments.
 
 On the way we found that the machine which converts a store passed only some of its host's words on. The first leader after any upgrade checked no deployments, and activated no jars.
+
+## Measured: the target is not shown
+
+`lab/upgrade/run --switch` has run at 500 writes a second only, on a machine that other work had overloaded about threefold. The builds differed in the link's version and the value format.
+It met an open plan, a repair and a killed coordinator. The oracle found no wrong value, lost write or repeated effect in 230,000 actions.
+But the run failed both limits: one write waited 13.5 s, and two ended as `unavailable`. The nodes had leaders again 5.5 s after they stopped, and the rest of the wait was not traced.
+The run at 25,000 writes a second on a quiet machine is still to be made.
