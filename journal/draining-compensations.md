@@ -29,6 +29,34 @@ The outbox's own code was 8% of the leaders' threads during the repair, and 16% 
 | A search reads no action that it has visited | Reading is most of a visit |
 | The oldest open effect is found without streams | Each report asks for it. It was a seventh of the outbox's time during the repair |
 
+## Measured
+
+**No gain has been shown.** The changes were not timed on a quiet machine, and none by itself. These runs had eight cores of a machine at a load of 40 to 135, where the thread and not the spacing of entries sets the pace.
+All are `night --partitions 1`, and the figure is `drained_s` less `repair_s`.
+
+| | Before | After |
+|---|---|---|
+| Scale 1, traced and profiled | 35 s | 36 s, without the third change |
+| Scale 0.3, both found right | 7.1 s | 7.3 s |
+| The same, later | Cut off after 150 s; then 10.1 s | Cut off after 150 s |
+
+The two that were cut off left no figures, and were not traced. `night --scale 10` on 32 cores should decide whether the first change stays.
+
+## One hot key
+
+`app arena --scale 0.4` was profiled once, in the same way, and nothing was changed. The ladder's own jobs were 17% of all drafting, and their profile is flat.
+
+| Of the ladder's jobs | Share |
+|---|---|
+| Filing the draft | 38% |
+| The handler, with its reads | 16% |
+| Reading what a row held, only to bound the action's size (`replacesTooMuch`) | 11% |
+| Running the record again, to see whether the handler strays | 9% |
+| Finding the action | 8% |
+
+That second run is 14% of all drafting, and is repeated at each visit of an action. Remembering its result is the cheapest next step. No one of these would halve the time.
+A purchase reads coins that any duel may still change, so [it cannot be released early](bugs/K46-rejections-wait.md).
+
 ## Not done
 
 | Option | Why not |
