@@ -21,9 +21,7 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
-import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
 import java.util.LinkedHashMap;
@@ -143,20 +141,16 @@ public final class Outbox {
    * shared a correction.
    */
   public static void upgraded(Staging staging) {
-    OutboxParts.unrecordedReleases(staging).set((long) releasesIn(staging).activations().size());
+    OutboxParts.unrecordedReleases(staging)
+        .set((long) OutboxParts.releasesIn(staging).activations().size());
     EarlierCorrections.begin(staging);
-  }
-
-  private static Releases releasesIn(Staging staging) {
-    byte[] stored = staging.store().get(Spaces.META, new byte[] {Tables.Meta.RELEASES});
-    return stored == null ? Releases.NONE : Releases.CODEC.decode(stored);
   }
 
   /** The outbox in a store that nothing else is using, for its listings and counts alone. */
   public static Outbox reading(Store store, Catalog catalog, int partition) {
     var settings = Settings.defaults("");
     var staging = new Staging(store, 0, settings.cacheEntries());
-    var host = new NoHost(releasesIn(staging));
+    var host = new NoHost(OutboxParts.releasesIn(staging));
     return new Outbox(staging, new Outputs(partition), catalog, partition, settings, host);
   }
 

@@ -7,6 +7,8 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Releases;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.List;
 
@@ -93,5 +95,10 @@ final class OutboxParts {
   static Register<Long> unrecordedReleases(Staging staging) {
     return staging.register(
         OutboxStore.QUEUES, Tables.OutboxQueues.UNRECORDED_RELEASES, Codec.NUMBER, 0L);
+  }
+
+  static Releases releasesIn(Staging staging) {
+    byte[] stored = staging.store().get(Spaces.META, new byte[] {Tables.Meta.RELEASES});
+    return stored == null ? Releases.NONE : Releases.CODEC.decode(stored);
   }
 }
