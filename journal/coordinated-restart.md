@@ -40,4 +40,6 @@ On the way we found that the machine which converts a store passed only some of 
 `lab/upgrade/run --switch` has run at 500 writes a second only, on a machine that other work had overloaded about threefold. The builds differed in the link's version and the value format.
 It met an open plan, a repair and a killed coordinator. The oracle found no wrong value, lost write or repeated effect in 230,000 actions.
 But the run failed both limits: one write waited 13.5 s, and two ended as `unavailable`. The nodes had leaders again 5.5 s after they stopped, and the rest of the wait was not traced.
+A second run, which printed each refusal, waited at most 7.9 s, was as clean in 193,000 actions, and failed for one `unavailable`. That was a revoked agent's write.
+An attempt had been cut off, and a block says nothing of an earlier attempt, so the client rightly reports that the write may have been saved. `switch_unserved` counts it as a failure, and has been left so.
 The run at 25,000 writes a second on a quiet machine is still to be made.
