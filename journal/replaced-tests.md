@@ -343,4 +343,5 @@ The same reader, up to f3ffd4e60. It read these, and ran none.
 | `UnblockTest`, `LateApprovalsTest` | They wait for another event | The same assertions |
 
 Not read: `PauseMeterTest`, `McpCitingTest`, `ReusedPositionsTest`, `AcceptanceTest`, `TurnsTest`, and the planted faults that follow moved code.
-The reader's own changes have had no second reader: `OutsideDecisions`, `ReportsAreExact`, `MoneyStartsFromTheLedger`, the script of K4, and the record check's three allowances for a cut-off leader.
+Another has read the reader's own changes to `OutsideDecisions` and `ReportsAreExact`: each only narrows an excuse.
+These have had no second reader: `MoneyStartsFromTheLedger`, the script of K4, and the record check's three allowances for a cut-off leader.
