@@ -73,7 +73,16 @@ The count of turns left `FenceWidth`, and so did the wide fence during turns: th
 
 ## On the real fleet
 
-One traced run with this rule took 32.5 s. Another, whose trace was lost, took 52.9 s.
+`night --shape fleet --kill-every 1 --history 0 --no-references --warm-up 20`, on 32 cores. All four runs were right, and no write was unserved. 44460707 was not run beside them: its figures are from six earlier runs.
+
+| Commit | `repair_s` | Longest refusal, s | p99 with a majority, s | Least second |
+|---|---|---|---|---|
+| 44460707 | 34 to 199 | Up to 31 | 3.6 | 0.56 |
+| 27a8936e, this rule, with a trace added | 52.9; 32.5 | 21.7; 18.4 | 3.2; 2.4 | 0.42; 0.71 |
+| bc2cb5bb, which also has later work on elections, drafting and publishing | 35.4; 31.4 | 8.9; 8.7 | 2.3; 3.0 | 0.51; 0.52 |
+| Target | 15 | 5 | 0.7 | 0.8 |
+
+The run of 32.5 s went like this:
 
 | Until | What happened |
 |---|---|
@@ -88,6 +97,10 @@ The nodes used 23 to 26 of the 32 cores throughout, and the restarted ones' shar
 **A wrong guess.** From the rig we had taken the protocol for the cause. It is, for a small repair. At full size the seal costs about 4 s of 32, and drafting and publishing on cold leaders cost the rest. No rule of sealing alone can reach 15 s here.
 
 `longest_refusal_ms` runs from a write's first `under-repair` to its answer, so it includes the time for which its partition was then down or behind. We did not trace the 18 s of that run.
+
+## In the simulator
+
+With this rule, 1,500 mixed seeds, 1,500 of `--outages` and 250 of `--restarts` showed no third value and no repair that failed to end. Nine failed: four on [waits behind the guard](guarding-a-switch.md#checks), three after a resume, and two in the outbox of a replaced leader.
 
 ## What is left
 
