@@ -163,6 +163,10 @@ final class MachineDriver {
         mayHaveWork = true;
       }
     }
+    // What has just been fed leaves first, and commits while the repair has the thread.
+    if (inputs > 0 && isRepairing(nowNanos) && nanosUntilDrain(System.nanoTime()) <= 0) {
+      drain();
+    }
     if (mayHaveWork && !retiring && (!workedSinceDrain || inbox.isEmpty())) {
       work(now, (long) (Math.min(fedNanos - nowNanos, MAX_FEED_NANOS) / feedingPerWork()));
     }

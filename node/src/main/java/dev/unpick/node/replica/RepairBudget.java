@@ -6,9 +6,9 @@ import dev.unpick.node.config.Cluster;
 
 /**
  * How many cores a node's repairs may use. It follows the mean time that live requests take in the
- * node's leaders: while that is much longer than it was with no repair, the budget shrinks, and
- * otherwise it grows. All else that a repair costs, in log entries, merges and flushes, comes from
- * its jobs, and so shrinks with it. There is a floor, so a repair always ends.
+ * node's leaders: while that is much longer than it was with no repair, and jobs wait for cores,
+ * the budget shrinks. Otherwise it grows. All else that a repair costs, in log entries, merges and
+ * flushes, comes from its jobs, and so shrinks with it. There is a floor, so a repair always ends.
  */
 final class RepairBudget {
 
@@ -29,6 +29,11 @@ final class RepairBudget {
   static final long BETWEEN_DRAFTS_NANOS = 10_000_000_000L;
 
   private static final double TOLERATED_RATIO = 1.5;
+
+  /** Jobs that take less than this times their CPU time find free cores. Pauses add a tenth. */
+  private static final double UNCONTENDED_RATIO = 1.5;
+
+  private static final double SMOOTHING_OF_JOBS = 64;
   private static final double SHRINK = 0.7;
   private static final double GROW = 1.15;
 
@@ -49,6 +54,8 @@ final class RepairBudget {
   private int served;
   private double usualNanos;
   private long usualPeriods;
+  private double jobCpuNanos;
+  private double jobNanos;
 
   /** When the jobs so far would have been done, on as many cores as were allowed. */
   private long paidUntil;
@@ -119,6 +126,17 @@ final class RepairBudget {
     paidUntil += cores >= mostCores ? 0 : (long) (Math.min(nanos, 4 * PERIOD_NANOS) / cores);
   }
 
+  /** A job has used so much CPU time, and has taken so long. */
+  synchronized void ran(long cpuNanos, long nanos) {
+    jobCpuNanos += (cpuNanos - jobCpuNanos) / SMOOTHING_OF_JOBS;
+    jobNanos += (nanos - jobNanos) / SMOOTHING_OF_JOBS;
+  }
+
+  /** Jobs then take no core from live requests, so fewer of them would not help. */
+  private boolean hasIdleCores() {
+    return jobNanos < UNCONTENDED_RATIO * jobCpuNanos;
+  }
+
   private void adapt(long now) {
     if (now - periodEnd < 0) {
       return;
@@ -127,7 +145,7 @@ final class RepairBudget {
     if (isInUse(now) && usualPeriods < SMOOTHING && now - startedAt < STARTING_NANOS) {
       cores = mostCores;
     } else if (isInUse(now)) {
-      boolean delayed = mean > TOLERATED_RATIO * usualNanos + TOLERATED_NANOS;
+      boolean delayed = mean > TOLERATED_RATIO * usualNanos + TOLERATED_NANOS && !hasIdleCores();
       // The other half goes on what the jobs cause.
       double floorCores = Math.min(mostCores, share * nodeCores / 2);
       cores = Math.clamp(cores * (delayed ? SHRINK : GROW), floorCores, mostCores);

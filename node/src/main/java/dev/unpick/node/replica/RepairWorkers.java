@@ -53,17 +53,18 @@ final class RepairWorkers implements AutoCloseable {
 
     private void run() {
       IS_WORKER.set(true);
-      if (sharesCores) {
-        LowPriority.enter();
-      }
+      LowPriority.enter();
       try {
         for (Job job; !replaced && (job = take(added)) != null; ) {
           group = job.group;
           owner = job.owner;
           long before = THREADS.getCurrentThreadCpuTime();
+          long began = System.nanoTime();
           job.work.run();
-          budget.spent(
-              replaced ? 0 : THREADS.getCurrentThreadCpuTime() - before, System.nanoTime());
+          long cpuNanos = THREADS.getCurrentThreadCpuTime() - before;
+          long now = System.nanoTime();
+          budget.ran(cpuNanos, now - began);
+          budget.spent(replaced ? 0 : cpuNanos, now);
         }
       } catch (InterruptedException _) {
         // Nothing interrupts it but the end of the process.
@@ -91,17 +92,15 @@ final class RepairWorkers implements AutoCloseable {
   private final AtomicInteger favoured = new AtomicInteger();
 
   private final int size;
-  private final boolean sharesCores;
   private boolean started;
   private boolean closed;
 
   /**
    * Replicas, collections and compactions need about as many cores again as the jobs do. A budget
-   * cannot see which cores other nodes leave idle, so where they share them, jobs get a larger one
-   * at a low priority.
+   * cannot see which cores other nodes leave idle, so where they share them, jobs get a larger one.
+   * They run at a low priority.
    */
   RepairWorkers(int cores, boolean sharesCores, HeapRoom room) {
-    this.sharesCores = sharesCores;
     this.room = room;
     size = Math.max(LEAST_THREADS, cores / 2);
     budget =

@@ -40,6 +40,19 @@ class RepairBudgetTest {
   }
 
   @Test
+  void butNotWhileJobsFindFreeCores() {
+    serve(2, false);
+    double most = budget.cores();
+    budget.ran(10 * MILLISECOND, 11 * MILLISECOND);
+    serve(50, true);
+    assertThat(budget.cores()).isEqualTo(most);
+
+    budget.ran(10 * MILLISECOND, 40 * MILLISECOND);
+    serve(50, true);
+    assertThat(budget.cores()).isLessThan(most);
+  }
+
+  @Test
   void anOperatorCanRaiseTheFloorInMidRepair() {
     serve(2, false);
     serve(50, true);
