@@ -36,6 +36,8 @@ public final class WorkMeter {
   private @Nullable RepairView repair;
   private long handlerEntries;
   private long counted;
+  private long operationsBefore;
+  private long threadReadsBefore;
   private long logBytes;
   private long largestStep;
   private long largestBatchBytes;
@@ -69,9 +71,9 @@ public final class WorkMeter {
     cluster.settle();
     cluster.groups().forEach(Group::restart);
     cluster.settle();
-    long before = operations();
-    long readsBefore = threadReads();
-    counted = before;
+    operationsBefore = operations();
+    threadReadsBefore = threadReads();
+    counted = operationsBefore;
     logBytes = 0;
     largestStep = 0;
     largestBatchBytes = 0;
@@ -82,9 +84,14 @@ public final class WorkMeter {
     if (!cluster.timeline().runUntil(this::countStepAndSeeIfDone, PATIENCE)) {
       throw new Violation(EverythingEnds.class, "The repair never ended: " + repair);
     }
+    return work();
+  }
+
+  /** Since the last revocation was ordered. */
+  public Work work() {
     return new Work(
-        operations() - before,
-        threadReads() - readsBefore,
+        operations() - operationsBefore,
+        threadReads() - threadReadsBefore,
         logBytes,
         largestStep,
         largestBatchBytes);

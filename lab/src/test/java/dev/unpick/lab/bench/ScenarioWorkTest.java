@@ -41,6 +41,9 @@ final class ScenarioWorkTest {
   private long visited;
   private long requests;
 
+  /** Whether the review of decisions counts too, which otherwise may or may not have begun. */
+  private boolean withAftermath;
+
   @ParameterizedTest(name = "{0}")
   @CsvSource(
       textBlock =
@@ -81,6 +84,7 @@ final class ScenarioWorkTest {
   /** A partition has one thread, so what that does for each action bounds a large repair. */
   @Test
   void aPartitionsThreadDoesAsLittleForEachActionOfARepairEightTimesAsLarge() {
+    withAftermath = true;
     Cost small = repair("night", 0.01);
     Cost large = repair("night", 0.08);
 
@@ -149,6 +153,10 @@ final class ScenarioWorkTest {
         });
 
     WorkMeter.Work work = meter.revoke(Firm.PRICING_AGENT, workload.sinceMicros());
+    if (withAftermath) {
+      cluster.settle();
+      work = meter.work();
+    }
 
     List<Tally> tallies =
         meter.repair().partitions().stream().map(RepairView.Share::tally).toList();

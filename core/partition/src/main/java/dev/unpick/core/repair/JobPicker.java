@@ -68,7 +68,7 @@ final class JobPicker {
       // A sweep can wait unless it may find work before what is drafted next, or little is queued.
       job =
           sweeps.next(
-              width == RunAheadWindow.FREE && !queue.isAmple(1) ? Position.END : end,
+              width == RunAheadWindow.FREE && !queue.isAmple() ? Position.END : end,
               width,
               through);
       if (job != null || arrivals.isBehind()) {

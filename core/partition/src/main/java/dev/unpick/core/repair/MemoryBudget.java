@@ -12,6 +12,13 @@ import java.util.function.IntSupplier;
 record MemoryBudget(Settings settings, Workers workers, IntSupplier shares) {
   private static final int ASSIGNMENT_BYTES = 512;
 
+  /** A share of this size leaves more room beside the other uses than they ever take together. */
+  private static final long AMPLE_BYTES = 64 << 20;
+
+  private int generosity() {
+    return share() >= AMPLE_BYTES ? 2 : 1;
+  }
+
   private long share() {
     return workers.memory() / Math.max(1, shares.getAsInt());
   }
@@ -19,11 +26,19 @@ record MemoryBudget(Settings settings, Workers workers, IntSupplier shares) {
   /** For keys and their segments. The square makes the tiny caches of tests store nearly all. */
   long openKeys() {
     long entries = settings.cacheEntries();
-    return Math.min(share() / 4, 8 * entries * entries);
+    return generosity() * Math.min(share() / 4, 8 * entries * entries);
+  }
+
+  /**
+   * The same before heavy keys are spilled in small pieces. Light ones leave memory first, which
+   * costs far less.
+   */
+  long heavyKeys() {
+    return openKeys() + (generosity() - 1) * openKeys() / 2;
   }
 
   long cachedDrafts() {
-    return Math.min(share() / 8, 10_000L * settings.cacheEntries());
+    return generosity() * Math.min(share() / 8, 10_000L * settings.cacheEntries());
   }
 
   long queuedVisits() {

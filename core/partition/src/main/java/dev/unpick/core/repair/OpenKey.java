@@ -28,6 +28,9 @@ final class OpenKey {
   /** Its place among the keys that wait for the frontier, if it is there. */
   @Nullable Position dueAt;
 
+  /** Its place among those that are due at the repair's order, if it is one. */
+  @Nullable Position dueRank;
+
   /** Null unless it has been looked at during an outage. */
   @Nullable PartialProgress partial;
 
@@ -56,9 +59,6 @@ final class OpenKey {
 
   /** No live action of this key is above this clock value. */
   long ranThrough;
-
-  /** Where its draft ended when it was last staged to the end. */
-  Position stagedWhole = Position.START;
 
   /** Its first segments, if it has been out of memory. */
   StoredDrafts.@Nullable Draft stored;

@@ -202,14 +202,21 @@ final class OpenKeys {
     return weight + keptBytes > memoryBudget.openKeys();
   }
 
+  private boolean isVeryShort() {
+    return weight + keptBytes > memoryBudget.heavyKeys();
+  }
+
   /** Whether a key's segments weigh more than a job of this leader would have left. */
   boolean isOverweight(OpenKey key) {
-    return key.weight > (isShort() ? MOST_STORED_BYTES : HEAVY_BYTES);
+    return key.weight > (isVeryShort() ? MOST_STORED_BYTES : HEAVY_BYTES);
   }
 
   /** It must not be used again, but opened afresh. */
   void store(OpenKey key, Position due) {
-    var draft = new StoredDrafts.Draft(due.clock(), key.name, key.allSegments());
+    long last = Objects.requireNonNull(key.status).last().clock();
+    var draft =
+        new StoredDrafts.Draft(
+            new StoredDrafts.Due(due.clock(), last), key.name, key.allSegments());
     releaseSegments(key);
     stored.add(draft, key.partial != null && key.partial.isDone(key.status));
     storedIndexedIn = Math.max(storedIndexedIn, key.indexedIn);
@@ -294,7 +301,7 @@ final class OpenKeys {
       }
     }
     long mostBytes =
-        isShort() ? Math.min(HEAVY_BYTES_IF_SHORT, memoryBudget.openKeys()) : HEAVY_BYTES;
+        isVeryShort() ? Math.min(HEAVY_BYTES_IF_SHORT, memoryBudget.openKeys()) : HEAVY_BYTES;
     var lease = new Lease(key, key.scansAreStale ? null : replaced, pageSteps(settings), mostBytes);
     key.scansAreStale = through < key.replacedAfter;
     return lease;

@@ -67,7 +67,7 @@ final class PatchScan implements WorkSource {
     Position from = lowMark();
     if (from.equals(Position.END)
         || parts.staging().committedBatch() < notBefore
-        || (queue.isAmple(1) && queue.lowMark().isBefore(from))) {
+        || (queue.isAmple() && queue.lowMark().isBefore(from))) {
       return false;
     }
     var quota = Quota.page(RECORDS_PER_SLICE_STEP * parts.settings().sliceSteps());

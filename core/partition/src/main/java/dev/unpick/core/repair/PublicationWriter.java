@@ -57,11 +57,13 @@ final class PublicationWriter {
   /**
    * The patch has not seen its key's actions from a position on, which is the end if there are
    * none.
+   *
+   * @param isCurrent whether its copy of the row is known to be the live one
    */
-  void switchRow(Publication.RowPatch patch, Position unseen, Position last) {
+  void switchRow(Publication.RowPatch patch, boolean isCurrent, Position unseen, Position last) {
     RowRef row = patch.row();
     if (patch.change() != null) {
-      Cells repaired = patch.change().applyTo(parts.rows().get(row));
+      Cells repaired = patch.change().applyTo(isCurrent ? patch.stored() : parts.rows().get(row));
       parts.rows().putRepaired(row, repaired, contexts.repair());
       parts.staging().hold((int) repaired.chars());
     }

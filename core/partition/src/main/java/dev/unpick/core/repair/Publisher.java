@@ -45,7 +45,7 @@ final class Publisher {
   private final Register<Position> frontier;
 
   /** The keys that no job has, by the position that the frontier must pass for their next step. */
-  private final PositionQueue<OpenKey> due = new PositionQueue<>();
+  private final DueKeys due = new DueKeys();
 
   private final Seal seal;
   private final PublicationWriter writer;
@@ -117,10 +117,10 @@ final class Publisher {
       return;
     }
     if (!keys.isSettled(key)) {
-      unplace(key);
+      due.remove(key);
       unsettled.add(key);
     } else if (keys.shouldStore(key) && !dueAt(key, key.status).isBefore(cleared())) {
-      unplace(key);
+      due.remove(key);
       partial.review(key);
       keys.store(key, dueAt(key, key.status));
     } else {
@@ -144,32 +144,15 @@ final class Publisher {
     }
   }
 
-  private void unplace(OpenKey key) {
-    if (key.dueAt != null) {
-      due.remove(key.dueAt, key);
-      key.dueAt = null;
-    }
-  }
-
   void place(OpenKey key) {
     partial.review(key);
     if (key.status != null && key.dueAt == null) {
-      key.dueAt = dueAt(key, key.status);
-      due.add(key.dueAt, key);
+      due.add(key, dueAt(key, key.status), order());
     }
   }
 
   private Position dueAt(OpenKey key, Segment.Status status) {
-    return Position.min(
-        status.stageAt(), stagesWhole(key, status) ? status.last() : switchAt(key, status));
-  }
-
-  /** Entries need not wait with a counter's rows, or all of them would be left for the end. */
-  private boolean stagesWhole(OpenKey key, Segment.Status status) {
-    return status.counters()
-        && !key.progress.switching()
-        && key.stagedWhole.isBefore(status.last())
-        && status.last().isBefore(order());
+    return Position.min(status.stageAt(), switchAt(key, status));
   }
 
   private Position switchAt(OpenKey key, Segment.Status status) {
@@ -211,11 +194,9 @@ final class Publisher {
     var steps = new ArrayList<Publication.Progress>();
     for (int expected = 0; expected < items && due.hasAnyBefore(bound); ) {
       OpenKey key = due.removeFirst();
-      key.dueAt = null;
       Segment.Status status = Objects.requireNonNull(key.status);
       boolean passed = switchAt(key, status).isBefore(frontier);
-      boolean whole = !passed && stagesWhole(key, status) && status.last().isBefore(frontier);
-      boolean stages = whole || status.stageAt().isBefore(frontier);
+      boolean stages = status.stageAt().isBefore(frontier);
       boolean switches = key.progress.switching() || (!stages && passed && key.queue == null);
       if (key.busy || !(stages || switches)) {
         // A key that has a job, or will have, is reviewed when that is merged.
@@ -226,7 +207,6 @@ final class Publisher {
         continue;
       }
       steps.add(key.progress.withSwitching(switches));
-      key.stagedWhole = whole ? status.last() : key.stagedWhole;
       leases.add(keys.lend(key, through));
       key.progress = steps.getLast();
       queue.review(key);
@@ -277,7 +257,7 @@ final class Publisher {
 
   /** A key's draft is final though the frontier has not passed it, and it has no visit queued. */
   void switchNow(OpenKey key) {
-    unplace(key);
+    due.remove(key);
     key.progress = key.progress.withSwitching(true);
     place(key);
   }
@@ -289,7 +269,7 @@ final class Publisher {
       switchedInParts.put(true, entry.position(), 1, entry.ref().address());
     }
     for (Publication.RowPatch patch : part.rows()) {
-      writer.switchRow(patch, Position.after(setting.through()), rest.status().last());
+      writer.switchRow(patch, false, Position.after(setting.through()), rest.status().last());
     }
     keys.switchedPart(key, rest);
     publishedIn = parts.staging().coveringBatch();
@@ -304,7 +284,7 @@ final class Publisher {
     var actions = new WideActions(parts.history()::get);
     for (var each = rows.iterator(); each.hasNext() && !quota.isSpent(); ) {
       Publication.RowPatch patch = rest.patch(each.next(), parts.history(), keys.store(), actions);
-      writer.switchRow(patch, Position.END, status.last());
+      writer.switchRow(patch, true, Position.END, status.last());
       quota.spend(patch.chars());
       switched.add(patch.row());
     }
@@ -317,6 +297,7 @@ final class Publisher {
     private final List<Lease> leases;
     private final List<Publication.Progress> steps;
     private final int items;
+    private final long startedAt = parts.rows().watch(parts.workers().memory());
     private final List<Publication> publications = new ArrayList<>();
 
     /** Those of all its keys, in position order, which is how the index lies. */
@@ -381,11 +362,12 @@ final class Publisher {
       for (int index = 0; index < step.rows().size(); index++) {
         Publication.RowPatch patch = step.rows().get(index);
         if (!keys.hasSwitchedEarly(key, patch.row())) {
-          writer.switchRow(patch, firstUnseen(key, patch.row()), step.status().last());
+          boolean isCurrent = parts.rows().isUnchanged(patch.row(), startedAt);
+          writer.switchRow(patch, isCurrent, firstUnseen(key, patch.row()), step.status().last());
         }
       }
       if (step.switched()) {
-        unplace(key);
+        due.remove(key);
         keys.switched(key);
       } else {
         keys.advance(key, step);

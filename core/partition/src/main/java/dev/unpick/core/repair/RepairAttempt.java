@@ -466,6 +466,7 @@ public final class RepairAttempt {
     jobs.close();
     neighbours.closed(number, queue.used(), publisher.hasPublished());
     parts.serials().stopSharing();
+    parts.rows().endWatch();
     parts.questions().epochClosed(repair(), isApplying());
     parts.staging().drop(Spaces.ofEpoch(number));
     // The listing of a kept epoch counts as published, so one with only drafts must go.

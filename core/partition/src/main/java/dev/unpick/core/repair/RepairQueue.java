@@ -113,11 +113,11 @@ final class RepairQueue {
     var queued = index < 0 ? null : Objects.requireNonNull(key.queue).get(index);
     Visit other = queued == null ? null : queued.item().visit;
     Visit merged = other == null ? visit : older ? visit.plus(other) : other.plus(visit);
-    // A loaded action saves a read only if the visit is made soon.
+    // A loaded action saves a read only if the visit is made soon, and each collection copies it.
     file(
         key,
         index,
-        log.add(new Queued(key.name, position, isAmple(2) ? merged.unloaded() : merged)));
+        log.add(new Queued(key.name, position, isAmple() ? merged.unloaded() : merged)));
     if (queued != null) {
       release(queued);
     }
@@ -257,9 +257,9 @@ final class RepairQueue {
     return latest;
   }
 
-  /** Whether it has a multiple of what keeps the workers busy. */
-  boolean isAmple(int times) {
-    return pending.size() >= times * ample;
+  /** Whether it has enough to keep the workers busy. */
+  boolean isAmple() {
+    return pending.size() >= ample;
   }
 
   /**

@@ -70,7 +70,7 @@ final class Requeue implements WorkSource {
     for (int done = 0; done < limit && !queuedThrough.get().equals(Position.END); done++) {
       Position position = lowMark();
       if (!position.equals(Position.END)) {
-        if (queue.isAmple(1) && queue.lowMark().isBefore(position)) {
+        if (queue.isAmple() && queue.lowMark().isBefore(position)) {
           break;
         }
         queue.add(Objects.requireNonNull(drafts.action(position)).key(), position, Visit.PLAIN);

@@ -20,6 +20,9 @@ final class RunAheadWindow {
   /** No key gets further ahead of its partition's other keys than this many slices of visits. */
   private static final int FRONT_SLICES = 32;
 
+  /** Or this many times as far, while hardly any visit is a repeat. More jobs then run at once. */
+  private static final int MOST_FRONTS = 4;
+
   private static final int FIRST_SLICES = 16;
   private static final int SHRINK = 4;
   private static final int REMEMBERED_VISITS = 1 << 16;
@@ -28,6 +31,7 @@ final class RunAheadWindow {
   private static final int WASTEFUL = 60;
 
   private static final int THRIFTY = 35;
+  private static final int HARDLY_ANY = 10;
 
   /** With this many repeats, each message undoes all but a few visits, so a few are enough. */
   private static final int FUTILE = 85;
@@ -45,6 +49,7 @@ final class RunAheadWindow {
   private long repeatsAhead;
 
   private int width = FREE;
+  private int fronts = 1;
   private int shrinks;
 
   /** Below zero while a narrower bound is passed over for the first time, which shows nothing. */
@@ -61,7 +66,7 @@ final class RunAheadWindow {
   /** Visits may be made before this. It is always past the frontier's own position. */
   Position end(RepairQueue queue) {
     if (width == FREE) {
-      return queue.nth(FRONT_SLICES * slice);
+      return queue.nth(fronts * FRONT_SLICES * slice);
     }
     Position last = ahead.isEmpty() ? Position.START : ahead.last().successor();
     return ahead.size() < width ? Position.max(last, queue.nth(width - ahead.size())) : last;
@@ -119,6 +124,7 @@ final class RunAheadWindow {
 
   private boolean adapt() {
     int percent = 100 * repeats / visits;
+    fronts = Math.clamp(fronts + (width == FREE && percent < HARDLY_ANY ? 1 : -1), 1, MOST_FRONTS);
     boolean stuck = percent > WASTEFUL && width <= narrowest;
     if (stuck) {
       resize(percent > FUTILE ? FEW : width);

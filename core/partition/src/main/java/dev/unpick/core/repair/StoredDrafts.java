@@ -23,7 +23,7 @@ final class StoredDrafts {
       new Codec<>((out, all) -> out.list(all, Encoder::bytes), in -> in.list(Decoder::bytes));
 
   private final StateTable<Place, List<byte[]>> byPlace;
-  private final StateTable<String, Long> dueByKey;
+  private final StateTable<String, Due> dueByKey;
   private final Register<Long> count;
 
   /** For the frontier of all partitions, and for that of those which are present in an outage. */
@@ -31,12 +31,34 @@ final class StoredDrafts {
 
   final Pass cleared = new Pass();
 
-  /** A key's segments, and the clock value that the frontier must pass for its next step. */
-  record Draft(long due, String key, List<byte[]> segments) {}
+  record Draft(Due due, String key, List<byte[]> segments) {}
 
-  private record Place(long due, String key) {
+  /**
+   * When a draft has its turn.
+   *
+   * @param clock the value that the frontier must pass for its next step
+   * @param last that of its last action, or 0 if a release up to 0.6.0 has stored it
+   */
+  record Due(long clock, long last) {
+    static final Codec<Due> CODEC =
+        new Codec<>(
+            (out, due) -> out.number(due.clock).number(due.last),
+            in -> new Due(in.number(), in.hasMore() ? in.number() : 0));
+  }
+
+  /** An empty text marks the places that have a last action. */
+  private record Place(Due due, String key) {
     byte[] bytes() {
-      return new Encoder().fixed(due).text(key).toBytes();
+      Encoder out = new Encoder().fixed(due.clock);
+      return (due.last == 0 ? out : out.text("").fixed(due.last)).text(key).toBytes();
+    }
+
+    static Place read(Decoder in) {
+      long clock = in.fixed();
+      String key = in.text();
+      return in.hasMore()
+          ? new Place(new Due(clock, in.fixed()), in.text())
+          : new Place(new Due(clock, 0), key);
     }
   }
 
@@ -44,10 +66,7 @@ final class StoredDrafts {
     byPlace = staging.table(space, Tables.Epoch.DRAFTS, Place::bytes, SEGMENTS);
     dueByKey =
         staging.table(
-            space,
-            Tables.Epoch.DRAFTS_BY_KEY,
-            key -> new Encoder().text(key).toBytes(),
-            Codec.NUMBER);
+            space, Tables.Epoch.DRAFTS_BY_KEY, key -> new Encoder().text(key).toBytes(), Due.CODEC);
     count = staging.register(space, Tables.Epoch.DRAFT_COUNT, Codec.NUMBER, 0L);
   }
 
@@ -56,7 +75,7 @@ final class StoredDrafts {
   }
 
   @Nullable Draft of(String key) {
-    Long due = isEmpty() ? null : dueByKey.get(key);
+    Due due = isEmpty() ? null : dueByKey.get(key);
     return due == null
         ? null
         : new Draft(due, key, Objects.requireNonNull(byPlace.read(new Place(due, key))));
@@ -69,9 +88,9 @@ final class StoredDrafts {
     dueByKey.put(draft.key, draft.due);
     count.set(count.get() + 1);
     byte[] bytes = Staging.tagged(Tables.Epoch.DRAFTS, place.bytes());
-    due.rewind(bytes, draft.due);
+    due.rewind(bytes, draft.due.clock);
     if (!held) {
-      cleared.rewind(bytes, draft.due);
+      cleared.rewind(bytes, draft.due.clock);
     }
   }
 
@@ -115,10 +134,10 @@ final class StoredDrafts {
           new byte[] {Tables.Epoch.DRAFTS + 1},
           limit + 1,
           found -> {
-            var place = new Decoder(Staging.untagged(found.key()));
-            var draft = new Draft(place.fixed(), place.text(), found.value());
-            if (draft.due >= before || quota.isSpent()) {
-              nextDue = draft.due;
+            Place place = Place.read(new Decoder(Staging.untagged(found.key())));
+            var draft = new Draft(place.due, place.key, found.value());
+            if (draft.due.clock >= before || quota.isSpent()) {
+              nextDue = draft.due.clock;
               return false;
             }
             quota.spend(draft.segments.stream().mapToLong(segment -> segment.length).sum());

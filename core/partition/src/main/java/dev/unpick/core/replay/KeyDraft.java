@@ -403,6 +403,10 @@ public final class KeyDraft {
    * many they are seldom counted again, since that reads the spill.
    */
   Segment.Status status(Position stagedThrough, int stageEntries) {
+    if (spill != null && stageAt.equals(Position.END) && 2 * uncounted < stageEntries) {
+      // Staging may begin half a job late, which is cheaper than reading the spill in each job.
+      return new Segment.Status(first, last, stageAt, counters);
+    }
     return stagedThrough.isBefore(stageAt)
             && !stageAt.equals(Position.END)
             && uncounted < stageEntries
@@ -431,7 +435,12 @@ public final class KeyDraft {
    * committed.
    */
   public Spill.Written spill(JobResources bench, Position stagedThrough) {
-    Segment.Status status = status(stagedThrough, bench.setting.stageEntries());
+    int stageEntries = bench.setting.stageEntries();
+    // A draft that is built again does not know how many of the spilled entries were uncounted.
+    Segment.Status status =
+        stageAt.equals(Position.END)
+            ? recount(stagedThrough, stageEntries)
+            : status(stagedThrough, stageEntries);
     Spill old = spill != null ? spill : bench.newSpill();
     var puts = new ArrayList<Batch.Put>();
     BiConsumer<byte[], byte @Nullable []> put =

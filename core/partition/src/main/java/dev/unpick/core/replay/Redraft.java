@@ -276,7 +276,9 @@ final class Redraft {
     uses.action(Uses.Way.SET, position);
     uses.action(Uses.Way.SET, stored.action().home().position());
     uses.run(stored.action().run(), setting.schema());
-    uses.run(published, setting.schema());
+    if (!stored.revisions().isEmpty()) {
+      uses.run(published, setting.schema());
+    }
     uses.run(run, setting.schema());
     bench.spend(uses.bytes() - usedBefore);
   }
