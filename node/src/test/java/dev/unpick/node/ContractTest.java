@@ -345,6 +345,11 @@ class ContractTest {
       assertThat(exchange(operator, order, "n1", "{'reason':'r'}").path("detail").asText())
           .contains("Add a node first");
     }
+    // UpgradeCommandTest has two builds.
+    assertThat(exchange(operator, "upgrade", "", "{'build':'../next','reason':'r'}").toString())
+        .contains("It is no path");
+    assertThat(exchange(operator, "cancelUpgrade", "", "{'reason':'r'}").toString())
+        .contains("No upgrade");
     // Nor has this cluster a provider.
     assertThat(call(operator, "signOnProvider", "", "")).isEmpty();
     assertThat(exchange(operator, "startSignOn", "", "{}").toString()).contains("no oidc");
@@ -384,6 +389,8 @@ class ContractTest {
         .containsExactlyInAnyOrder(
             "upload",
             "deploy",
+            "upgrade",
+            "cancelUpgrade",
             "startSignOn",
             "finishSignOn",
             "drainNode",

@@ -14,6 +14,7 @@ import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
+import dev.unpick.node.upgrade.LastSwitch;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Words;
 import java.net.URI;
@@ -36,6 +37,8 @@ public record Connection(UnpickClient client, String token, Set<String> missing)
   /** Long enough for a large import or a long watch. It never leaves this process's requests. */
   private static final Duration OWN_TOKEN_LIFETIME = Duration.ofHours(24);
 
+  private static final Duration SWITCH_PATIENCE = Duration.ofMinutes(1);
+
   /** With a token made from the cluster's keys, for a principal or else for the user. */
   public static Connection asOperator(Cluster cluster, @Nullable String principal) {
     String name = principal != null ? principal : System.getProperty("user.name");
@@ -45,12 +48,28 @@ public record Connection(UnpickClient client, String token, Set<String> missing)
             .mint(Identity.of(name, Role.OPERATOR, OWN_TOKEN_LIFETIME)));
   }
 
+  /**
+   * In an upgrade no node listens for a while, so it waits if one here has just begun to switch.
+   */
   static Connection open(Cluster cluster, String token) {
-    return open(cluster.urls(), cluster.tls() ? cluster.authority() : null, token);
+    Path authority = cluster.tls() ? cluster.authority() : null;
+    try {
+      return open(cluster.urls(), authority, token);
+    } catch (CommandFailure silence) {
+      if (cluster.nodes().stream().noneMatch(it -> LastSwitch.isWithin(SWITCH_PATIENCE, it))) {
+        throw silence;
+      }
+      return open(cluster.urls(), authority, token, SWITCH_PATIENCE);
+    }
   }
 
   static Connection open(List<URI> urls, @Nullable Path authority, String token) {
-    var builder = UnpickClient.builder(urls, token);
+    return open(urls, authority, token, Duration.ZERO);
+  }
+
+  private static Connection open(
+      List<URI> urls, @Nullable Path authority, String token, Duration patience) {
+    var builder = UnpickClient.builder(urls, token).connectWithin(patience);
     try {
       return new Connection(
           (authority == null ? builder : builder.trust(authority)).connect(),

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -34,6 +35,12 @@ public record LastSwitch(long serial, String build, List<String> replaced) {
           data.resolve(FILE) + " is damaged. Delete it, and start the node on the latest release",
           e);
     }
+  }
+
+  /** Whether a node on this machine has begun to switch within some time. */
+  public static boolean isWithin(Duration time, NodeSpec node) {
+    long saved = node.data().resolve(FILE).toFile().lastModified();
+    return System.currentTimeMillis() - saved < time.toMillis();
   }
 
   static void save(Path data, Upgrade upgrade, String digest) throws IOException {
