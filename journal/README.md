@@ -158,6 +158,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [History in slices](history-in-slices.md)
 - [Holding only at released results](holding-at-released-results.md)
 - [Attaching without a superuser](hosted-databases.md)
+- [Large repairs](large-repairs.md)
 - [The log says how far a backup goes](late-and-damaged-objects.md)
 - [A lineage in positions](lineage-in-positions.md)
 - [The engine's modules, and tests that run side by side](modules-and-quick-tests.md)

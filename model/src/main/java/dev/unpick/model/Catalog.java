@@ -12,8 +12,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +141,16 @@ public final class Catalog {
 
   public Optional<Deployment> find(String service) {
     return Optional.ofNullable(byName.get(service));
+  }
+
+  /**
+   * Their services' names. One that is too new for this catalog is left out: no code here reads it.
+   */
+  public Set<String> servicesOf(Set<Integer> partitions) {
+    return partitions.stream()
+        .filter(it -> it <= partitionCount())
+        .map(it -> ofPartition(it).name())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   public Deployment serviceOrThrow(String service) {

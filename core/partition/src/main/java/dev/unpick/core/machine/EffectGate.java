@@ -1,7 +1,5 @@
 package dev.unpick.core.machine;
 
-import static java.util.stream.Collectors.toSet;
-
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Outage;
 import dev.unpick.core.flow.Flow;
@@ -164,8 +162,7 @@ final class EffectGate implements Gate {
     }
     String handler = action.action().handler();
     Flow flow = parts.flows().since(outage.since()).of(handler);
-    Set<String> absent =
-        outage.absent().stream().map(it -> parts.catalog().ofPartition(it).name()).collect(toSet());
+    Set<String> absent = parts.catalog().servicesOf(outage.absent());
     return !clearance.reach().reaches(parts.service().name(), handler, flow, absent);
   }
 }

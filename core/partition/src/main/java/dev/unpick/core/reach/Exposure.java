@@ -10,7 +10,6 @@ import dev.unpick.model.history.Reads;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** What a {@link Reach} means for every key of one service. Any thread may use it. */
 public final class Exposure {
@@ -50,11 +49,7 @@ public final class Exposure {
     called = flows.writtenBy(this::isCalled);
     edited = flows.writtenBy(handler -> handler.startsWith(Action.EDIT));
     // A draft may have read something new since the reach was worked out.
-    Set<String> away =
-        absent.stream()
-            .filter(it -> it <= catalog.partitionCount()) // Nothing here has read a newer service.
-            .map(it -> catalog.ofPartition(it).name())
-            .collect(Collectors.toSet());
+    Set<String> away = catalog.servicesOf(absent);
     none =
         flows.byHandler().entrySet().stream()
             .noneMatch(it -> reach.reaches(service, it.getKey(), it.getValue(), away));

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +97,7 @@ final class SwitchGuard {
       surveyed = surveyed == null ? flows() : surveyed;
       return;
     }
-    var limit = new Limit(servicesOf(outage.absent()), clearance.reach());
+    var limit = new Limit(parts.catalog().servicesOf(outage.absent()), clearance.reach());
     // An earlier one still bounds the calls, since others could reach what has switched under it.
     List<Limit> next =
         Stream.concat(
@@ -108,13 +107,6 @@ final class SwitchGuard {
     if (!next.equals(limits.get())) {
       limits.set(next);
     }
-  }
-
-  private Set<String> servicesOf(Set<Integer> partitions) {
-    return partitions.stream()
-        .filter(it -> it <= parts.catalog().partitionCount())
-        .map(it -> parts.catalog().ofPartition(it).name())
-        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Whether anything may have switched in an outage. */
@@ -184,7 +176,7 @@ final class SwitchGuard {
   /** Whether another seal could let a waiting action in, by a reach that knows of its reads. */
   boolean needsAnotherSeal(Action action, Run run, Outage outage) {
     Limit last = limits.get().getLast();
-    return !last.absent.equals(servicesOf(outage.absent()))
+    return !last.absent.equals(parts.catalog().servicesOf(outage.absent()))
         || last.isPassedBy(parts.service().name(), flowOf(action, run));
   }
 
@@ -207,7 +199,7 @@ final class SwitchGuard {
     if (!(action.origin() instanceof Origin.Called call)) {
       return false;
     }
-    Set<String> source = servicesOf(Set.of(call.source()));
+    Set<String> source = parts.catalog().servicesOf(Set.of(call.source()));
     return limits.get().stream()
         .allMatch(
             it ->
