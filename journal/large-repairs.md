@@ -54,3 +54,15 @@ Drafting had slowed from 150,000 actions a second to 80,000 as it went. It now k
 ## A wrong guess
 
 The test that counts the thread's reads at two scales failed with the wider front, and passed without it. The extra reads were those of the review of decisions, which had or had not begun when the test saw the repair done. It now counts that at both scales.
+
+## The plain night
+
+`lab bench night --history 0 --no-references --warm-up 20`, on 32 cores, in turns. All runs were right. The host kept the CPUs waiting for 355 to 1,226 s in the first three, and for under 2 s in the others.
+
+| | 44460707 | a6c83541 |
+|---|---|---|
+| `repair_s` | 12.5, 6.5, 4.7 | 7.8, 3.6, 3.7 |
+| Live p99 during, ms | 762, 249, 100 | 498, 107, 84 |
+| `drained_s` | 27.2, 17.3, 11.6 | 22.5, 10.0, 10.4 |
+
+On the quiet host that is 1.3 times as quick, with no clear change in the p99. The time from the repair's end to the last compensation is as it was.

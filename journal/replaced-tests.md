@@ -342,6 +342,7 @@ The same reader, up to f3ffd4e60. It read these, and ran none.
 | `ChosenHistoryTest.soIsOneOf…` | It demands a committed balance of 0, where it counted the handler's runs | Right in kind, since a dropped batch runs a handler too. **The run that counted three refunds was not traced,** and the loser's refund is no longer asserted |
 | `UnblockTest`, `LateApprovalsTest` | They wait for another event | The same assertions |
 
+Another has read the change to `ScenarioWorkTest` in a6c83541. It counts the review of decisions at both scales, with the same bounds. That is fair, but the review now dilutes any growth in the repair's own share.
 Not read: `PauseMeterTest`, `McpCitingTest`, `ReusedPositionsTest`, `AcceptanceTest`, `TurnsTest`, and the planted faults that follow moved code.
 Another has read the reader's own changes to `OutsideDecisions` and `ReportsAreExact`: each only narrows an excuse.
 These have had no second reader: `MoneyStartsFromTheLedger`, the script of K4, and the record check's three allowances for a cut-off leader.
