@@ -164,8 +164,19 @@ final class Target implements AutoCloseable {
         layout.toArray(String[]::new),
         copying || cursor == null,
         service);
-    connection.commit();
+    commitDurably();
     return cursor;
+  }
+
+  /**
+   * A server may be set to lose its last commits in a crash. Without its tables a running mirror
+   * would wait for a restore, and without the start of its copy it would begin another.
+   */
+  private void commitDurably() throws SQLException {
+    sql.texts(
+        "select set_config('synchronous_commit', 'local', true)"
+            + " where current_setting('synchronous_commit') = 'off'");
+    connection.commit();
   }
 
   /** During a deployment, the node that gave the schema may lack a table that others have. */
@@ -275,7 +286,11 @@ final class Target implements AutoCloseable {
     if (moved == 0) {
       throw new SQLException("Somebody else has moved the mirror's cursor", "40001");
     }
-    connection.commit();
+    if (page.reset()) {
+      commitDurably();
+    } else {
+      connection.commit();
+    }
     cursor = page.cursor();
     copying = page.copying();
     return refusal;

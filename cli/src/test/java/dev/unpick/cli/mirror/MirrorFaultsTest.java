@@ -26,6 +26,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -83,6 +84,26 @@ class MirrorFaultsTest extends MirrorFixture {
                 SQLException.class, e -> assertThat(Postgres.mayPass(e)).isTrue());
         assertThat(new Sql(postgres.connect()).texts("select 1")).containsExactly("1");
       }
+    }
+  }
+
+  @Test
+  void aCrashTakesBackNeitherItsTablesNorTheStartOfItsCopy() throws Exception {
+    TestPostgres slow = new TestPostgres("-c wal_writer_delay=10s -c wal_writer_flush_after=1GB");
+    try {
+      database = slow.newDatabase();
+      test.as("ann").insert(SECRET, "kept", Map.of());
+      mirror();
+      List<String> first = ask(database, "select copy from unpick_mirror.services");
+      slow.crash();
+      slow.start();
+
+      String begun = "select copy from unpick_mirror.services where cursor is not null";
+      assertThat(ask(database, begun)).isEqualTo(first);
+      mirror();
+      assertThat(ask(database, "select _copy from \"Shop\".secret")).isEqualTo(first);
+    } finally {
+      slow.remove();
     }
   }
 
