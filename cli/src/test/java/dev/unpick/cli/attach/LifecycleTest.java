@@ -10,7 +10,6 @@ import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.testkit.Group;
-import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -171,8 +170,10 @@ class LifecycleTest extends OnPostgres {
     shop.settle();
   }
 
-  @Test
-  void anUndoThatOnlyTheDatabaseStillKnowsOfMakesNoRowWrong() throws Exception {
+  /**
+   * The database has undone the bot's price, a clerk has seen that, and Unpick has no such order.
+   */
+  private void writeAfterALostUndo() throws Exception {
     attach(ITEMS);
     shop.as("bot", BAD_PRICE);
     List<Group.Point> backup = backUp();
@@ -181,6 +182,45 @@ class LifecycleTest extends OnPostgres {
     shop.as("clerk", "update items set note = 'a' where id = 1");
     shop.settle();
     assertThat(shop.rows("items")).contains("(1,2.50,100,a)");
-    KnownBug.stillBreaks(() -> assertThat(shop.asked("wrong-row")).isEmpty());
+  }
+
+  private void closeTheLoss() throws SQLException {
+    shop.unpick.questions().stream()
+        .filter(it -> it.kind() == Question.Kind.HISTORY_LOST)
+        .forEach(shop.unpick::close);
+    shop.settle();
+  }
+
+  @Test
+  void anUndoThatOnlyTheDatabaseStillKnowsOfMakesNoRowWrong() throws Exception {
+    writeAfterALostUndo();
+    assertThat(shop.asked("wrong-row")).isEmpty();
+
+    shop.revoke("bot");
+    shop.decide("send", shop.asked("maybe-sent").getFirst(), "");
+    closeTheLoss();
+    assertThat(shop.asked("wrong-row")).isEmpty();
+
+    shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+    assertThat(shop.asked("wrong-row")).as("once the bot's price is right").hasSize(1);
+  }
+
+  @Test
+  void unlessTheLossIsClosedWithoutThatOrder() throws Exception {
+    writeAfterALostUndo();
+    closeTheLoss();
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void orTheWriteAlsoMetARowThatARepairHasFoundWrong() throws Exception {
+    writeAfterALostUndo();
+    shop.as("pool", "update items set price = 320 where id = 2");
+    RepairView repair = shop.unpick.startRevoking("pool");
+    shop.feed();
+    shop.unpick.await(repair, RepairView.State.DONE);
+    shop.as("clerk", "update items set note = 'b'");
+    shop.settle();
+    assertThat(shop.asked("wrong-row")).hasSize(1);
   }
 }

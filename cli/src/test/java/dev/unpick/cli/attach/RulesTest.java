@@ -13,6 +13,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.view.CellName;
+import dev.unpick.model.view.Diff;
 import dev.unpick.model.view.Why;
 import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.CommandFailure;
@@ -50,6 +51,36 @@ class RulesTest extends WithRules {
     assertThat(why.steps()).hasSize(4);
     keepAll();
     assertThat(paid()).isEqualTo(Map.of("a", 150L));
+  }
+
+  @Test
+  void whyFollowsItsOwnRowThroughTransactionsThatWroteMany() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA, ShopSql.triplePrice("jam"));
+    run("web", order("a", "tea") + order("b", "jam"));
+    run("biller", "insert into bills select id, customer, id, total from orders order by id");
+    shop.revoke("bot");
+
+    for (String[] bought : new String[][] {{"a", "tea"}, {"b", "jam"}}) {
+      String id = bought[0];
+      Why why =
+          shop.inspect().why(new CellName("billing", "invoices", id + "/" + id, "total"), null);
+      List<Why.Step> steps = why.steps().subList(1, 4);
+      assertThat(steps.subList(0, 2))
+          .extracting(it -> it.read().table() + " " + it.read().key())
+          .containsExactly("shop.orders " + id, "shop.items " + bought[1]);
+      assertThat(steps)
+          .flatExtracting(it -> it.affected().diff().cells())
+          .extracting(it -> it.table() + " " + it.key())
+          .containsExactly(
+              "shop.bills " + id,
+              "shop.orders " + id,
+              "shop.lines " + id + ",0",
+              "shop.items " + bought[1]);
+      assertThat(steps.getFirst().affected().diff().calls())
+          .extracting(Diff.Message::reference)
+          .containsExactly(id);
+    }
   }
 
   @Test

@@ -398,8 +398,14 @@ public sealed interface Query extends Command {
    * Where a path goes on: at an action, or at the last repaired write of some cells before a point.
    *
    * @param row null for the action at the position
+   * @param call the name of that action's call, if the path has come through one
    */
-  record Clue(int partition, Position position, @Nullable RowRef row, long mask) {
+  record Clue(
+      int partition, Position position, @Nullable RowRef row, long mask, @Nullable String call) {
+    public Clue(int partition, Position position, @Nullable RowRef row, long mask) {
+      this(partition, position, row, mask, null);
+    }
+
     public static Clue action(int partition, Position position) {
       return new Clue(partition, position, null, 0);
     }

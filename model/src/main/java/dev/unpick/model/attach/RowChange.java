@@ -29,7 +29,7 @@ public record RowChange(String table, long id, String key, Op op, List<CellChang
     @JsonProperty("refer")
     REFER;
 
-    boolean foundRow() {
+    public boolean foundRow() {
       return this != INSERT && this != INSERT_COPY;
     }
   }

@@ -45,6 +45,10 @@ public record Sending(String table, long id, Target target, List<Row> rows) {
     void call(String name, String service, String handler, String key, String input);
   }
 
+  public String callName(String row) {
+    return "%.50s %s".formatted(table, row);
+  }
+
   /** Makes the call of a row with some values, or says why it cannot. */
   @Nullable String send(Calls calls, String row, Map<String, String> values) {
     ObjectNode input = Json.MAPPER.createObjectNode();
@@ -72,8 +76,7 @@ public record Sending(String table, long id, Target target, List<Row> rows) {
       return "%s is its key, which needs 1 to %d characters and no /"
           .formatted(target.keyField, Limits.KEY_CHARS);
     }
-    calls.call(
-        "%.50s %s".formatted(table, row), target.service, target.handler, key, Json.write(input));
+    calls.call(callName(row), target.service, target.handler, key, Json.write(input));
     return null;
   }
 }

@@ -97,6 +97,11 @@ public final class RuleCheck {
     return new Checked(ruled.with(tried), trial.suspect);
   }
 
+  /** Whether all that an entry found wrong can be due to a loss that is still open. */
+  public boolean metOnlyLostUndos(Sync.Entry entry) {
+    return parts.loss().isOpen() && strays.areAllThatDiffer(traces.withParents(entry));
+  }
+
   private final class Trial {
     private final Sync.Entry entry;
     private final long horizon;
@@ -211,9 +216,8 @@ public final class RuleCheck {
     List<RowChange> rows = entry.rows().stream().filter(row -> tables.contains(row.id())).toList();
     var before = new LinkedHashMap<RowName, @Nullable List<CellChange>>();
     rows.forEach(row -> before.put(row.row(), traces.held(row.row())));
-    for (RowName row : followed ? strays.changedUnseen(rows) : before.keySet()) {
-      strays.mark(row, entry.number());
-    }
+    (followed ? strays.changedUnseen(rows).stream() : entry.rows().stream().map(RowChange::row))
+        .forEach(row -> strays.mark(row, entry.number()));
     traces.follow(entry, horizon);
     if (entry.principal().isEmpty()) {
       before.forEach((row, cells) -> formers.undone(entry, row, cells, traces.held(row)));

@@ -61,6 +61,20 @@ final class StrayRows {
     return changed;
   }
 
+  /** Whether a transaction found rows otherwise than the cells have them, and only stray ones. */
+  boolean areAllThatDiffer(List<RowChange> rows) {
+    var met = new HashSet<RowName>();
+    List<RowChange> differing =
+        rows.stream().filter(row -> met.add(row.row()) && differs(row)).toList();
+    return !differing.isEmpty()
+        && differing.stream().allMatch(row -> marked.get(row.row()) != null);
+  }
+
+  private boolean differs(RowChange row) {
+    return CellTable.isPresent(page(row.row(), 0)) != row.op().foundRow()
+        || (row.op().foundRow() && !holds(row.row(), row.cells()));
+  }
+
   boolean has(RowName row) {
     if (marked.get(row) != null && agrees(row)) {
       marked.put(row, null);
@@ -72,13 +86,15 @@ final class StrayRows {
     List<CellChange> held = traces.held(row);
     return held == null
         ? !CellTable.isPresent(page(row, 0))
-        : CellTable.isPresent(page(row, 0))
-            && held.stream()
-                .allMatch(
-                    cell ->
-                        CellChange.areSame(
-                            cell.before(),
-                            CellTable.valueOf(page(row, cell.slot()), cell.place())));
+        : CellTable.isPresent(page(row, 0)) && holds(row, held);
+  }
+
+  private boolean holds(RowName row, List<CellChange> found) {
+    return found.stream()
+        .allMatch(
+            cell ->
+                CellChange.areSame(
+                    cell.before(), CellTable.valueOf(page(row, cell.slot()), cell.place())));
   }
 
   private Cells page(RowName row, int slot) {

@@ -7,6 +7,7 @@ import dev.unpick.core.attach.Aftermath;
 import dev.unpick.core.attach.Baselines;
 import dev.unpick.core.attach.ConfirmedUndos;
 import dev.unpick.core.attach.ExpiringTables;
+import dev.unpick.core.attach.HeldQuestions;
 import dev.unpick.core.attach.JournalPlaces;
 import dev.unpick.core.attach.Lag;
 import dev.unpick.core.attach.RuleCheck;
@@ -99,6 +100,7 @@ public final class Reported {
   private final ExpiringTables expiring;
   private final ConfirmedUndos confirmed;
   private final Aftermath aftermath;
+  private final HeldQuestions held;
   private final Lag lag;
   private @Nullable Pending pending;
 
@@ -140,6 +142,7 @@ public final class Reported {
     sent = new SentRows(parts.service().name(), parts.staging(), expiring);
     confirmed = new ConfirmedUndos(parts, outbox, expiring);
     aftermath = new Aftermath(parts);
+    held = new HeldQuestions(parts);
     steps = new StepQueue(outbox);
     lag = new Lag(parts.staging());
   }
@@ -247,6 +250,7 @@ public final class Reported {
   public void tick(long now) {
     steps.tick(now);
     aftermath.tick();
+    held.tick();
     if (!lacksEntriesOfUndos()) {
       unexplained.tick();
     }
@@ -261,7 +265,12 @@ public final class Reported {
     var origin = Origin.Request.reported(Attached.PRINCIPAL, List.of());
     var notice = Transaction.notice(stored.get().journal, question);
     Runner.Task task = task(origin, Attached.TRANSACTION, notice, List.of());
-    return run(task, now, lookups.new Reader(_ -> {}), now) instanceof Runner.Committed;
+    if (run(task, now, lookups.new Reader(_ -> {}), now)
+        instanceof Runner.Committed(Action action)) {
+      parts.listings().askLive(action.position());
+      return true;
+    }
+    return false;
   }
 
   /** Records as much as it can. The adapter sends the rest again. */
@@ -360,15 +369,18 @@ public final class Reported {
           checked.suspect() != null
               ? checked.suspect()
               : traces.relapse(entry, repairs.standing().horizon());
+      boolean mayWait = suspect == null && valid && rules.metOnlyLostUndos(entry);
       Runner.Outcome outcome = valid ? attempt(cited, suspect) : null;
       if (outcome == null
           || (outcome instanceof Runner.Refused it && it.problem() == Problem.STALE_RECEIPT)) {
         String why =
             "It cited a receipt that a repair had overtaken, or that was too old or not valid";
         outcome = attempt(List.of(), new Objection("", why));
+        mayWait = false;
       }
       if (outcome instanceof Runner.Committed(Action action)) {
         var id = new ActionId(parts.id(), action.position());
+        raise(action, mayWait && followed);
         sendValues(action);
         unexplained.add(action, entry.micros(), checked.ruled());
         if (!action.run().calls().isEmpty()) {
@@ -379,6 +391,15 @@ public final class Reported {
         }
       }
       return outcome;
+    }
+
+    private void raise(Action action, boolean mayWait) {
+      Objection question = Objection.of(action, action.run());
+      if (question != null && mayWait && !question.subject().startsWith(Objection.UNSENT)) {
+        held.add(action.position());
+      } else if (question != null) {
+        parts.listings().askLive(action.position());
+      }
     }
 
     /** Its other effects stand for what the database has done already. */
@@ -450,11 +471,7 @@ public final class Reported {
   }
 
   private Runner.Outcome run(Runner.Task task, long micros, Lookups.Reader reader, long now) {
-    Runner.Outcome outcome = runner.runAt(task, reader, Math.min(micros, now), now);
-    if (outcome instanceof Runner.Committed(Action action) && !action.run().answer().isEmpty()) {
-      parts.listings().askLive(action.position());
-    }
-    return outcome;
+    return runner.runAt(task, reader, Math.min(micros, now), now);
   }
 
   private Runner.Task task(Origin origin, String name, Record input, List<Receipt> cited) {

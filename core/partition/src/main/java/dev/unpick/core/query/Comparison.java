@@ -2,6 +2,7 @@ package dev.unpick.core.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.attach.RowPath;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
@@ -31,17 +32,24 @@ final class Comparison {
   private final Evidence evidence;
   private final Words words;
   private final int most;
+  private final @Nullable RowPath path;
 
   Comparison(Evidence evidence) {
-    this(evidence, MOST_ENTRIES);
+    this(evidence, null);
+  }
+
+  /** With a path, it leaves the rest of a transaction out. */
+  Comparison(Evidence evidence, @Nullable RowPath path) {
+    this(evidence, MOST_ENTRIES, path);
   }
 
   /** Leaves nothing out. */
   static Comparison whole(Evidence evidence) {
-    return new Comparison(evidence, Integer.MAX_VALUE);
+    return new Comparison(evidence, Integer.MAX_VALUE, null);
   }
 
-  private Comparison(Evidence evidence, int most) {
+  private Comparison(Evidence evidence, int most, @Nullable RowPath path) {
+    this.path = path;
     this.most = most;
     this.evidence = evidence;
     words = evidence.words;
@@ -85,7 +93,9 @@ final class Comparison {
     return run.isDone() || run.isCancelled() ? "" : "Refused: " + run.answer();
   }
 
-  Diff diff(Touch touch, Run before, Run after) {
+  Diff diff(Touch touch, Run one, Run other) {
+    Run before = path == null ? one : path.narrow(one);
+    Run after = path == null ? other : path.narrow(other);
     evidence.budget.spend(2);
     List<Change> cells = cells(touch, before, after);
     List<Diff.Message> calls = messages(calls(before), calls(after));
@@ -98,7 +108,7 @@ final class Comparison {
         first(cells),
         first(calls),
         first(outside),
-        cut ? true : null);
+        (cut || path != null) ? true : null);
   }
 
   private <T> List<T> first(List<T> list) {

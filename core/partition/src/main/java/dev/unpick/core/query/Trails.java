@@ -1,13 +1,17 @@
 package dev.unpick.core.query;
 
+import dev.unpick.core.attach.RowPath;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import dev.unpick.model.history.Write;
+import dev.unpick.model.view.AffectedAction;
 import dev.unpick.model.view.Change;
 import dev.unpick.model.view.Why;
 import java.util.ArrayList;
@@ -20,7 +24,6 @@ final class Trails {
   private static final int UNITS_PER_STEP = 8;
 
   private final Evidence evidence;
-  private final Comparison comparison;
   private final int partition;
   private final List<Why.Step> steps = new ArrayList<>();
   private Query.Repair repair;
@@ -28,7 +31,6 @@ final class Trails {
   Trails(Evidence evidence, Query.Repair repair) {
     this.evidence = evidence;
     this.repair = repair;
-    comparison = new Comparison(evidence);
     partition = evidence.parts.id();
   }
 
@@ -51,7 +53,7 @@ final class Trails {
         return new Query.Trail(steps, repair.id(), null, false, lost, null);
       }
       repair = new Query.Repair(touch.revision().repair(), repair.drafts());
-      clue = step(touch);
+      clue = step(touch, pathTo(clue, touch));
       if (clue == null) {
         return new Query.Trail(steps, repair.id(), null, true, false, answered(touch));
       }
@@ -82,11 +84,33 @@ final class Trails {
     return (Write.differences(touch.before().write(row), touch.after().write(row)) & mask) != 0;
   }
 
+  /** Null unless the clue names a part of a database's transaction. */
+  private @Nullable RowPath pathTo(Query.Clue clue, Touch touch) {
+    String input = touch.action().run().input();
+    if (!touch.action().isReported()
+        || !touch.action().handler().equals(Attached.TRANSACTION)
+        || (clue.row() == null && clue.call() == null)) {
+      return null;
+    }
+    evidence.budget.spendOn(input);
+    return new RowPath(input, touch.before(), touch.after(), clue);
+  }
+
   /** Adds an action to the path, and returns what led to it, or null for a ruling. */
-  private Query.@Nullable Clue step(Touch touch) {
+  private Query.@Nullable Clue step(Touch touch, @Nullable RowPath path) {
+    AffectedAction shown =
+        new Comparison(evidence, path != null && path.isPartial() ? path : null)
+            .affected(touch, true);
     evidence.budget.spend(UNITS_PER_STEP);
     if (touch.revision().trigger() instanceof Trigger.Read read) {
-      return read(touch, read);
+      Query.Place cause = path == null ? null : path.cause();
+      return read(
+          touch,
+          shown,
+          cause == null
+              ? read
+              : new Trigger.Read(
+                  partition, cause.row(), Cells.first(cause.mask()), touch.position()));
     }
     boolean amended = touch.revision().trigger() instanceof Trigger.Amended;
     if (amended && touch.action().origin() instanceof Origin.Called call) {
@@ -96,23 +120,23 @@ final class Trails {
               : touch.before().isCancelled()
                   ? "now calls it, and did not before"
                   : "now calls it with another input";
-      add(touch, "Its caller " + fate + ".", null);
-      return Query.Clue.action(call.source(), call.parent());
+      add(shown, "Its caller " + fate + ".", null);
+      return new Query.Clue(call.source(), call.parent(), null, 0, call.name());
     }
-    add(touch, "The ruling covers it.", null);
+    add(shown, "The ruling covers it.", null);
     return null;
   }
 
-  private Query.Clue read(Touch touch, Trigger.Read read) {
+  private Query.Clue read(Touch touch, AffectedAction shown, Trigger.Read read) {
     if (read.row().table() == RowRef.ANSWERS) {
-      add(touch, "Its author relied on a handler's answer that is now different.", null);
+      add(shown, "Its author relied on a handler's answer that is now different.", null);
       return Query.Clue.action(read.partition(), Position.parse(read.row().key()));
     }
     Change cell =
         evidence.words.change(read.partition(), read.row(), read.cell(), null, null, false);
     Change seen =
         new Misreadings(evidence)
-            .between(touch.before().reads(), touch.after().reads()).stream()
+            .between(ofRow(touch.before(), read), ofRow(touch.after(), read)).stream()
                 .filter(each -> each.table().equals(cell.table()) && each.key().equals(cell.key()))
                 .filter(each -> each.field().equals(cell.field()))
                 .findFirst()
@@ -120,7 +144,7 @@ final class Trails {
     String name =
         "%s %s%s".formatted(cell.table(), cell.key(), read.cell() == 0 ? "" : " " + cell.field());
     add(
-        touch,
+        shown,
         seen != null
             ? "It read a value that was wrong."
             : "It depended on " + name + ", which was wrong.",
@@ -128,7 +152,14 @@ final class Trails {
     return new Query.Clue(read.partition(), read.point(), read.row(), Cells.bit(read.cell()));
   }
 
-  private void add(Touch touch, String because, @Nullable Change read) {
-    steps.add(new Why.Step(comparison.affected(touch, true), because, read));
+  /** Only so many misreadings are listed, and other rows' could crowd this one's out. */
+  private static Reads ofRow(Run run, Trigger.Read read) {
+    Reads all = run.reads();
+    List<Reads.Local> rows = all.rows().stream().filter(it -> it.row().equals(read.row())).toList();
+    return new Reads(rows, all.guards(), all.scans(), all.remotes());
+  }
+
+  private void add(AffectedAction shown, String because, @Nullable Change read) {
+    steps.add(new Why.Step(shown, because, read));
   }
 }
