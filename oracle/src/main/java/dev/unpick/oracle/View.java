@@ -16,7 +16,7 @@ import java.util.function.IntFunction;
  * otherwise the world as it is.
  */
 record View(World world, int partition, List<Reads> earlier) {
-  /** A scan counts as the existence of its first key. */
+  /** What a scan finds is a value of its own: cell -1 of the row at which it starts. */
   record Cell(int partition, RowRef row, boolean lookedUp, int number) {}
 
   /** The cells that some reads found otherwise, their citations aside. */
@@ -39,7 +39,7 @@ record View(World world, int partition, List<Reads> earlier) {
     for (Reads.Scan scan : reads.scans()) {
       int most = scan.keys().size() + 1;
       if (!keys(scan.table(), scan.from(), scan.to(), most, _ -> scan.to()).equals(scan.keys())) {
-        found.add(new Cell(partition, new RowRef(scan.table(), scan.from()), false, 0));
+        found.add(new Cell(partition, new RowRef(scan.table(), scan.from()), false, -1));
       }
     }
     return found;

@@ -127,7 +127,7 @@ final class KeptRun {
   }
 
   private void approach(String offered) {
-    if (!exists() || program(best()).isFact()) {
+    if (!mayMeetOtherValues()) {
       return;
     }
     var changes = valuesOf(best()).changes(goal(replayContext.source));
@@ -143,6 +143,17 @@ final class KeptRun {
             }
           });
     }
+  }
+
+  private boolean mayMeetOtherValues() {
+    Program today =
+        replayContext.load(
+            replayContext.ruled.input(Objects.requireNonNull(replayContext.offered)));
+    return !today.isFact()
+        && !replayContext.onlyStandsIn(today)
+        && !replayContext.strays(today)
+        && exists()
+        && !program(best()).isFact();
   }
 
   /** Step 2 for a changed citation. The reads have what each citation should have shown. */

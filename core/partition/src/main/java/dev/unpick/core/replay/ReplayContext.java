@@ -97,6 +97,16 @@ final class ReplayContext {
         release -> !Reproduction.fails(setting.executor(), release, stored, source));
   }
 
+  /** Whether its own code no longer does what the record says. */
+  boolean strays(Program program) {
+    return !hasOtherCode() && Reproduction.strays(setting.executor(), program, stored, source);
+  }
+
+  /** Whether later code stands in for its own, on nobody's word. */
+  boolean onlyStandsIn(Program program) {
+    return setting.code().needsStandIn(action) && !program.isReadOnly() && !ruled.letsRun();
+  }
+
   /** The code of its time, whatever has been ordered. */
   Program loadOwn(String input) {
     return load(setting.code().with(Patches.NONE), 0, input);

@@ -79,11 +79,7 @@ final class Rerun {
       // After an earlier repair, the citation may have been wrong long before this one.
       replayContext.trigger =
           replayContext.stored.revisions().isEmpty() ? cited : replayContext.trigger;
-      Program program = replayContext.load(input);
-      if (source.firstChange(recorded.reads().uncited()) != null
-          && !wouldGuess(program)
-          && !program.isFact()
-          && !strays(program)) {
+      if (source.firstChange(recorded.reads().uncited()) != null) {
         kept.approachButFor(source.refresh(Reads.NONE.citing(replayContext.citations())));
       }
       return doubts.askAboutCitation(
@@ -169,18 +165,18 @@ final class Rerun {
     }
     boolean failed = run.status() == Run.Status.FAILED;
     if (failed && (kept.exists() || recorded.isCancelled())) {
-      return askAboutRefusal(NOW_THROWS, program, run);
+      return askAboutRefusal(NOW_THROWS, run);
     }
     if (action.failsUnseen(run)) {
       return doubts.ask(CALL_FAILED, run.answer(), run.reads());
     }
-    if (strays(program)) {
+    if (replayContext.strays(program)) {
       return doubts.ask(NOW_THROWS, Reproduction.STRAYS, run.reads());
     }
     if (run.status() == Run.Status.REJECTED && (kept.exists() || isRetriedByHand())) {
       return program instanceof Program.Edit edit && edit.kind() != EditInput.Kind.INSERT
           ? doubts.ask(ROW_MISSING, run.answer(), run.reads())
-          : askAboutRefusal(NOW_REJECTED, program, run);
+          : askAboutRefusal(NOW_REJECTED, run);
     }
     Trigger.Read unchecked = uncheckedCitation(program, run);
     if (unchecked != null) {
@@ -207,16 +203,9 @@ final class Rerun {
     return replayContext.revision(run, null, false);
   }
 
-  private Revision askAboutRefusal(Doubt.Cause cause, Program program, Run refused) {
-    if (!program.isFact() && !strays(program)) {
-      kept.approach(offered, refused);
-    }
+  private Revision askAboutRefusal(Doubt.Cause cause, Run refused) {
+    kept.approach(offered, refused);
     return doubts.ask(cause, refused.answer(), refused.reads());
-  }
-
-  private boolean strays(Program program) {
-    return !replayContext.hasOtherCode()
-        && Reproduction.strays(setting.executor(), program, replayContext.stored, source);
   }
 
   /** A cell that was left out of a citation as independent of less than the run does. */
@@ -236,9 +225,7 @@ final class Rerun {
 
   /** Whether code that only stands in for its own would meet other values, on nobody's word. */
   private boolean wouldGuess(Program program) {
-    return setting.code().needsStandIn(action)
-        && !program.isReadOnly()
-        && !ruled.letsRun()
+    return replayContext.onlyStandsIn(program)
         && (recorded.isCancelled()
             || !recorded.input().equals(input)
             || source.firstChange(recorded.reads()) != null);

@@ -30,6 +30,9 @@ final class SeenValues {
     }
   }
 
+  /** The pretend cell of the row at which a scan starts. */
+  private static final int SCAN = -1;
+
   private final Setting setting;
   private final Reads reads;
   private final Map<Key, Value> values = new LinkedHashMap<>();
@@ -67,7 +70,7 @@ final class SeenValues {
     for (Key key : differences(now)) {
       SortedSet<String> fields =
           changes.computeIfAbsent(name(key.existence()), _ -> new TreeSet<>());
-      if (key.cell != 0) {
+      if (key.cell > 0) {
         fields.add(name(key));
       }
     }
@@ -94,7 +97,7 @@ final class SeenValues {
     for (Reads.Scan scan : reads.scans()) {
       int limit = scan.keys().size() + 1;
       if (!scan.keys().equals(other.keys(scan.table(), scan.from(), scan.to(), limit))) {
-        keys.add(own(new RowRef(scan.table(), scan.from()), 0));
+        keys.add(own(new RowRef(scan.table(), scan.from()), SCAN));
       }
     }
     return keys;
