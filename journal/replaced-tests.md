@@ -346,3 +346,8 @@ Another has read the change to `ScenarioWorkTest` in a6c83541. It counts the rev
 Not read: `PauseMeterTest`, `McpCitingTest`, `ReusedPositionsTest`, `AcceptanceTest`, `TurnsTest`, and the planted faults that follow moved code.
 Another has read the reader's own changes to `OutsideDecisions` and `ReportsAreExact`: each only narrows an excuse.
 These have had no second reader: `MoneyStartsFromTheLedger`, the script of K4, and the record check's three allowances for a cut-off leader.
+
+## The third refund
+
+`ChosenHistoryTest.soIsOneOf…` had once counted three runs of a refund. With a pause at its end it did so in ten runs of ten, and each time the third came from `LeaderWarmUp`: a follower rehearses a request on a machine that it throws away. Nothing was committed twice.
+All its tests now read the committed books, and none counts runs. That one demands a balance of 500 before each side's refund and of 0 after it, on the loser too.

@@ -21,8 +21,6 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -41,7 +39,6 @@ class ChosenHistoryTest extends InProcessCafe {
   private static final EffectKind<Sum> WIRE =
       EffectKind.into(BANK, "wire").reversedBy(sum -> new Sum(sum.to, -sum.cents));
 
-  private final Queue<Long> wired = new ConcurrentLinkedQueue<>();
   private final Map<String, Node> nodes = new HashMap<>();
   private volatile boolean refusesRefunds;
   private final Service service =
@@ -59,7 +56,6 @@ class ChosenHistoryTest extends InProcessCafe {
     }
     Row account = context.row(BOOKS, sum.to);
     (account.exists() ? account : account.insert()).add(BOOKED, sum.cents);
-    wired.add(sum.cents);
   }
 
   private static Endpoint<Sum> endpoint(String handler) {
@@ -104,12 +100,12 @@ class ChosenHistoryTest extends InProcessCafe {
     up("n3");
     choose("n3", "n1");
 
-    wire(500, key);
-    while (wired.size() < 2 && !repeat("decision", "list").toString().contains("wire")) {
+    order(500, key);
+    while (booked(500) == 0 && !repeat("decision", "list").toString().contains("wire")) {
       Thread.sleep(100);
     }
 
-    assertThat(wired).containsExactly(500L);
+    assertThat(booked(500)).as("beside the losers' payment").isZero();
   }
 
   @Test
@@ -207,8 +203,7 @@ class ChosenHistoryTest extends InProcessCafe {
     up("n3");
     choose("n2", "n3");
 
-    // The queue also has the runs that a change of leaders has dropped.
-    assertThat(repeat("get", "pay.books", "payee500").json().findValue("sum").asLong()).isZero();
+    assertThat(booked(500)).isZero();
     assertThat(dropped(1)).contains("\"reference\":\"payee500\"");
   }
 
@@ -218,8 +213,8 @@ class ChosenHistoryTest extends InProcessCafe {
   }
 
   private void refundAgain() throws InterruptedException {
-    int before = wired.size();
-    while (wired.size() == before) {
+    assertThat(booked(500)).isEqualTo(500);
+    while (booked(500) == 500) {
       for (JsonNode group : repeat("decision", "list").json().path("groups")) {
         String id = "--group=" + group.get("id").asText();
         String seen = "--seen=" + group.get("seen").asText();
@@ -227,6 +222,7 @@ class ChosenHistoryTest extends InProcessCafe {
       }
     }
     awaitSettled();
+    assertThat(booked(500)).as("after this side's refund").isZero();
   }
 
   private void awaitSettled() throws InterruptedException {
@@ -265,14 +261,19 @@ class ChosenHistoryTest extends InProcessCafe {
   }
 
   private void wire(long cents, String option) throws InterruptedException {
-    exits(0, "call", "pay.wire", sum(cents), "--forget-reads", option);
-    awaitWired(cents);
-  }
-
-  private void awaitWired(long cents) throws InterruptedException {
-    while (!wired.contains(cents)) {
+    order(cents, option);
+    while (booked(cents) == 0) {
       Thread.sleep(100);
     }
+  }
+
+  private void order(long cents, String option) {
+    exits(0, "call", "pay.wire", sum(cents), "--forget-reads", option);
+  }
+
+  /** What has been committed. A handler's runs tell nothing, since followers rehearse them. */
+  private long booked(long payee) throws InterruptedException {
+    return repeat("get", "pay.books", "payee" + payee).json().findPath("sum").asLong();
   }
 
   private static String sum(long cents) {
