@@ -29,10 +29,22 @@ A coordinator that merges a pending state of a repair which it is not publishing
 
 - A repair with nothing to publish would end in that same commit. It now waits until one partition has the change.
 - A lost reinstatement brings the work back. Its agent stays blocked, unless a partition had heard that too.
-- A patch is in no log, so it is shown as `done` only when every partition has confirmed it, like an unblocking. One that is cut short is taken back, and listed as lost. If it is then applied under the same number, its effects are listed anew (`Listings.openLast`).
+- A patch, and the end of one, is [written ahead too](#patches).
 - Verdicts needed nothing: each stays in its action's log.
 
 It costs one more change in the log for each revocation. That travels in the directive which carries the commit point.
+
+## Patches
+
+At first a patch was in no log, and was only shown as `done` once every partition had confirmed it. But a partition keeps a patch when it hears of the end, and the others need never hear.
+`LostPatchesTest` showed two results: right values with no patch for later repairs to replay by, and a service with one partition patched and one not, if that one had been resumed too.
+
+We could have asked each partition for its patches after a loss. That would still have taken back values that everybody had seen, and kept the wait for confirmations. So patches use the same log, and that wait is deleted.
+The log only gains them, so a merge is a union. A redo's brief lists them all, and each partition runs those that it lacks.
+
+A partition used to know a patch by its repair's number, so it would have ignored a new one that took a lost one's. It now compares the patches too.
+
+The simulator had left patches out whenever it resumed the coordinator. It now draws them. Where a lost patch may or may not have got out, the log says which, and every partition must agree with it.
 
 ## Checks
 

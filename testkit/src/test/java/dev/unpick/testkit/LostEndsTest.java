@@ -155,7 +155,7 @@ final class LostEndsTest {
   }
 
   @Test
-  void aPatchIsShownAsDoneOnlyOnceItWouldOutliveTheCoordinator() {
+  void aPatchThatIsShownAsDoneOutlivesTheCoordinator() {
     Table bins = Table.of("depot", "bins");
     Field<Long> size = bins.integer("size");
     var fill = new Endpoint<>("depot", "fill", Fill.class, "bin");

@@ -131,8 +131,8 @@ enum Feature {
     more.add(dice.percent(20) ? RESTORES : RESUMES);
     if (more.contains(RESUMES) && dice.percent(35)) {
       more.add(RESUMED_COORDINATOR);
-      // OrdersInForce cannot tell which patches are in force, or what had expired by each order.
-      more.removeAll(EnumSet.of(PATCHES, RETENTION));
+      // OrdersInForce cannot tell what had expired by each order.
+      more.remove(RETENTION);
     }
     return more;
   }

@@ -36,10 +36,13 @@ import java.util.stream.Stream;
  * partition still has a revision of it.
  *
  * <p>The rest of a lost repair that was cut short, or of which partitions may have lost a part, may
- * or may not hold. So the stores say what does, for just the principals and actions that it was
- * about. Even there no other repair's revocation may be dropped or revived.
+ * or may not hold. So the stores say what does, for just the principals, actions and patches that
+ * it was about. Even there no other repair's revocation may be dropped or revived.
  */
 final class OrdersInForce {
+  /** Above every repair's number. */
+  private static final long NAMESAKES = 1_000_000;
+
   /** A repair that has begun to publish. */
   private record Published(RepairView view, List<GivenOrder> verdicts, boolean lost) {
     boolean isDone() {
@@ -152,6 +155,9 @@ final class OrdersInForce {
             repair.verdicts.stream()
                 .filter(it -> !openActions.contains(homeOf(it.verdict().action())))
                 .toList());
+      } else if (unsure.contains(repair) && isPatchLogged(repair.view)) {
+        long id = numberOf(repair);
+        views.put(id, done(id, ++order, patchesOf(repair), List.of()));
       }
     }
     long last = views.keySet().stream().reduce(0L, Math::max) + 1;
@@ -159,6 +165,31 @@ final class OrdersInForce {
     verdicts.put(last, storedVerdicts(openActions));
     return Oracle.of(catalog, replicas.stores(), List.copyOf(views.values()))
         .withOrders(repair -> verdicts.getOrDefault(repair.id(), List.of()));
+  }
+
+  /** A patch is whole: it holds in every partition, or in none. */
+  private boolean isPatchLogged(RepairView repair) {
+    return log().patchings().stream()
+        .anyMatch(it -> it.repair() == repair.id() && it.createdMicros() == repair.createdMicros());
+  }
+
+  /** Its own, unless a namesake has that too. */
+  private long numberOf(Published repair) {
+    return hasNamesake(repair) ? NAMESAKES + published.indexOf(repair) : repair.view.id();
+  }
+
+  private List<Ruling> patchesOf(Published repair) {
+    var rulings = new ArrayList<Ruling>();
+    for (Ruling ruling : repair.view.rulings()) {
+      if (ruling instanceof Ruling.Patch) {
+        rulings.add(ruling);
+      } else if (ruling instanceof Ruling.Unpatch(long made, Ruling.Patch patch)) {
+        published.stream()
+            .filter(it -> it.view.id() == made && it.view.rulings().contains(patch))
+            .forEach(it -> rulings.add(new Ruling.Unpatch(it.lost ? numberOf(it) : made, patch)));
+      }
+    }
+    return rulings;
   }
 
   private boolean mayBePartial(Published repair) {
@@ -221,9 +252,11 @@ final class OrdersInForce {
   }
 
   private PrincipalState stateOf(String principal) {
-    return new RevocationLog(new Staging(cluster.coordinator().store(), 0, 1))
-        .current()
-        .of(principal);
+    return log().current().of(principal);
+  }
+
+  private RevocationLog log() {
+    return new RevocationLog(new Staging(cluster.coordinator().store(), 0, 1));
   }
 
   /** A later order about a lost repair, or about its author, cannot find its verdicts. */

@@ -38,22 +38,19 @@ final class BlockWatch {
     for (Repair repair : repairStore.active(Repair::isUnconfirmed)) {
       if (unconfirmedIn(repair).isEmpty()) {
         repair.unblockVersion = 0;
-        repair.patchesUnconfirmed = false;
         repairStore.save(repair);
       }
     }
   }
 
-  /** The partitions that may still refuse whom a repair has let in, or lack its patch, and why. */
+  /** The partitions that may still refuse whom a repair has let in, and why. */
   Map<Integer, String> unconfirmedIn(Repair repair) {
     var reasons = new TreeMap<Integer, String>();
     for (int partition : repair.isUnconfirmed() ? reports.partitions() : List.<Integer>of()) {
       Report report = reports.of(partition);
-      if (repair.patchesUnconfirmed && (report == null || report.lastDone() < repair.epoch())) {
-        reasons.put(partition, "has not confirmed the patch");
-      } else if (report == null || report.blockVersion() < repair.unblockVersion) {
+      if (report == null || report.blockVersion() < repair.unblockVersion) {
         reasons.put(partition, "has not confirmed the unblocking");
-      } else if (repair.unblockVersion != 0 && report.databaseLags()) {
+      } else if (report.databaseLags()) {
         reasons.put(partition, "has not heard from its adapter");
       }
     }

@@ -214,12 +214,22 @@ final class LostOrders {
     }
   }
 
-  /** The revocation log shows whether a revocation still stands. Nothing shows it of a verdict. */
+  /**
+   * The revocation log shows whether a revocation or a patch still stands. Nothing shows it of a
+   * verdict.
+   */
   private boolean isTakenBack(Repair repair) {
     Set<String> revoked = repair.principalsOf(Ruling.Revoke.class);
     Set<String> reinstated = repair.principalsOf(Ruling.Reinstate.class);
     return (!revoked.isEmpty() && revokersOf(revoked).noneMatch(id -> id == repair.id))
-        || revokersOf(reinstated).anyMatch(id -> id < repair.id);
+        || revokersOf(reinstated).anyMatch(id -> id < repair.id)
+        || repairStore.revocations().patchings().stream()
+            .flatMap(it -> it.rulings().stream())
+            .anyMatch(
+                it ->
+                    it instanceof Ruling.Unpatch end
+                        && end.repair() == repair.id
+                        && repair.rulings.contains(end.patch()));
   }
 
   private void noteLetGo(Repair repair) {

@@ -38,8 +38,13 @@ final class LostRevocations {
    * @param changed the states that are new here
    * @param overruled those that stay stricter than another side has had them published
    * @param finished the repairs that had begun to publish there, and now count as done
+   * @param patched whether a patch, or the end of one, is new here
    */
-  record Merge(List<PrincipalState> changed, List<PrincipalState> overruled, Set<Cut> finished) {}
+  record Merge(
+      List<PrincipalState> changed,
+      List<PrincipalState> overruled,
+      Set<Cut> finished,
+      boolean patched) {}
 
   /** A repair that was cut short. */
   record Cut(long repair, long createdMicros) {
@@ -100,7 +105,9 @@ final class LostRevocations {
       Map<String, PrincipalState> states = new TreeMap<>();
       Map<String, PrincipalState> beforeOtherSide = new TreeMap<>();
       Map<String, @Nullable Cut> cutShort = new TreeMap<>();
+      var patchings = new LinkedHashSet<RevocationLog.Patching>();
       for (Step step : steps) {
+        patchings.addAll(step.change.patchings());
         if (!knows(step.change.hash())) {
           merged.put(step.change.hash(), 0L);
           for (PrincipalState lost : step.change.states()) {
@@ -126,13 +133,17 @@ final class LostRevocations {
         }
       }
       states.values().removeIf(state -> state.equals(log.current().of(state.principal())));
-      if (!states.isEmpty() || (!log.hasHad(digest) && version >= log.firstVersion())) {
-        log.replaceAll(version, List.copyOf(states.values()));
+      log.patchings().forEach(patchings::remove);
+      if (!states.isEmpty()
+          || !patchings.isEmpty()
+          || (!log.hasHad(digest) && version >= log.firstVersion())) {
+        log.replaceAll(version, List.copyOf(states.values()), patchings);
       }
       merged.put(digest, 0L);
       var finished = new LinkedHashSet<Cut>();
       states.keySet().stream().map(cutShort::get).filter(Objects::nonNull).forEach(finished::add);
-      return new Merge(List.copyOf(states.values()), overruled, finished);
+      patchings.forEach(it -> finished.add(new Cut(it.repair(), it.createdMicros())));
+      return new Merge(List.copyOf(states.values()), overruled, finished, !patchings.isEmpty());
     }
   }
 

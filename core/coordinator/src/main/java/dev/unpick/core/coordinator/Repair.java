@@ -140,9 +140,6 @@ final class Repair {
   /** Of the revocation log, if it has let a principal in. It is 0 once every partition has that. */
   long unblockVersion;
 
-  /** It has ended, and some partition has yet to confirm that it keeps its patches. */
-  boolean patchesUnconfirmed;
-
   /** Of the revocation log, once that says what it will leave in force. */
   long pendingVersion;
 
@@ -279,7 +276,12 @@ final class Repair {
 
   /** Whether it has ended with news that every partition must have before it is shown as done. */
   boolean isUnconfirmed() {
-    return unblockVersion != 0 || patchesUnconfirmed;
+    return unblockVersion != 0;
+  }
+
+  /** Those that it makes or ends. */
+  List<Ruling> patches() {
+    return List.copyOf(rulingsOf(Ruling.OnHandler.class));
   }
 
   /** Whether the coordinator still has anything to do for it. */

@@ -415,8 +415,7 @@ final class RepairStore {
     range.noteExpiry(repair, delta);
     changeBlocks(repair, delta.after());
     delta.keepEndedIn(reinstated);
-    repair.patchesUnconfirmed = !repair.rulingsOf(Ruling.OnHandler.class).isEmpty();
-    coordinatorState.done(repair.epoch(), repair.redo != null || repair.patchesUnconfirmed);
+    coordinatorState.done(repair.epoch(), repair.redo != null || !repair.patches().isEmpty());
     List<Integer> changed =
         shares.stream()
             .filter(share -> !share.tally().outside().isEmpty())
@@ -524,8 +523,10 @@ final class RepairStore {
         changed.add(state.expecting(pending));
       }
     }
-    revocations.append(changed);
-    if (!changed.isEmpty()) {
+    var patching = new RevocationLog.Patching(repair.id, repair.createdMicros, repair.patches());
+    boolean patches = !patching.rulings().isEmpty() && !revocations.patchings().contains(patching);
+    revocations.append(changed, patches ? List.of(patching) : List.of());
+    if (!changed.isEmpty() || patches) {
       repair.pendingVersion = revocations.version();
     }
   }

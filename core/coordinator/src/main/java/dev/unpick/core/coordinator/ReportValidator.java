@@ -245,20 +245,21 @@ final class ReportValidator {
         Stream.concat(merge.changed().stream(), merge.overruled().stream()).distinct().toList();
     lost.takeOverRevocations(changed, merge.finished());
     lost.ask();
-    if (wasAhead || !changed.isEmpty()) {
+    if (wasAhead || !changed.isEmpty() || merge.patched()) {
       repairStore.amend().wentBackMicros = now;
     }
-    // Gossip may have brought this partition the revocations of repairs that it has not seen.
-    boolean revoked =
-        !merge.overruled().isEmpty()
+    // Gossip may have brought this partition the rulings of repairs that it has not seen.
+    boolean ruled =
+        merge.patched()
+            || !merge.overruled().isEmpty()
             || changed.stream()
                 .anyMatch(state -> !state.inForce().equals(before.of(state.principal()).inForce()));
-    if (published || revoked) {
+    if (published || ruled) {
       // Decisions may have been done without this partition.
       redos.begin(
           Math.min(lastDone, survey.report.lastDone()) + 1,
           changed.stream().map(PrincipalState::principal).toList(),
-          revoked || lastDone < repairStore.coordinatorState().lastDone,
+          ruled || lastDone < repairStore.coordinatorState().lastDone,
           Map.of(),
           now);
     }

@@ -94,12 +94,13 @@ final class RulingSender {
             .map(each -> each.in(partition))
             .toList(),
         own,
-        patchesOf(repair),
+        repair.patches(),
         repair.redo == null
             ? null
             : new Directive.Redo(
                 repair.redo.fromEpoch(),
-                withRedone().map(each -> new Directive.Redone(each.id, patchesOf(each))).toList(),
+                withRedone().map(each -> new Directive.Redone(each.id, unlogged(each))).toList(),
+                repairStore.revocations().patchings(),
                 source.id,
                 losses),
         relapsesIn(partition),
@@ -123,8 +124,9 @@ final class RulingSender {
     return Stream.concat(redone.stream(), Stream.of(repair));
   }
 
-  private static List<Ruling> patchesOf(Repair repair) {
-    return List.copyOf(repair.rulingsOf(Ruling.OnHandler.class));
+  /** The patches of releases up to 0.6.0 are not in the revocation log, and come first. */
+  private static List<Ruling> unlogged(Repair repair) {
+    return repair.pendingVersion == 0 ? repair.patches() : List.of();
   }
 
   /** Ranges that cover all the revocations which the redone repairs added or ended. */

@@ -13,23 +13,28 @@ public record Patches(List<Entry> entries) {
   public static final Patches NONE = new Patches(List.of());
 
   /** A patch, the repair that made it, and the one that ended it or else 0. */
-  public record Entry(Ruling.Patch patch, long madeBy, long endedBy) {}
-
-  /** Whether it has a repair's rulings already. */
-  public boolean includes(long repair) {
-    return entries.stream().anyMatch(each -> each.madeBy == repair || each.endedBy == repair);
+  public record Entry(Ruling.Patch patch, long madeBy, long endedBy) {
+    private boolean is(long repair, Ruling.Patch other) {
+      return madeBy == repair && patch.equals(other);
+    }
   }
 
-  /** With one repair's rulings. */
+  /**
+   * With one repair's rulings, unless it has them. After a loss, two repairs may share a number.
+   */
   public Patches after(long repair, List<Ruling.OnHandler> rulings) {
     var all = new ArrayList<>(entries);
     for (Ruling.OnHandler ruling : rulings) {
       switch (ruling) {
-        case Ruling.Patch patch -> all.add(new Entry(patch, repair, 0));
+        case Ruling.Patch patch -> {
+          if (all.stream().noneMatch(each -> each.is(repair, patch))) {
+            all.add(new Entry(patch, repair, 0));
+          }
+        }
         case Ruling.Unpatch ending ->
             all.replaceAll(
                 each ->
-                    each.madeBy == ending.repair()
+                    each.endedBy == 0 && each.is(ending.repair(), ending.patch())
                         ? new Entry(each.patch, each.madeBy, repair)
                         : each);
       }

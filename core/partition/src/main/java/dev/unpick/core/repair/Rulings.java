@@ -229,19 +229,15 @@ final class Rulings {
     patches = deployments.code().patches();
     var recoders = new HashSet<Long>();
     onHandlers = new ArrayList<>();
-    for (Directive.Redone each :
-        given.redo() != null
-            ? given.redo().repairs()
-            : List.of(
-                new Directive.Redone(
-                    repair(), Objects.requireNonNullElse(given.patches(), List.of())))) {
+    for (Directive.Redone each : given.patchesByRepair()) {
       List<Ruling.OnHandler> own =
           each.patches().stream()
               .map(Ruling.OnHandler.class::cast)
               .filter(ruling -> ruling.patch().service().equals(service))
               .toList();
-      if (!own.isEmpty() && !patches.includes(each.repair())) {
-        patches = patches.after(each.repair(), own);
+      Patches next = patches.after(each.repair(), own);
+      if (!next.equals(patches)) {
+        patches = next;
         recoders.add(each.repair());
         onHandlers.addAll(own);
       }

@@ -6,6 +6,7 @@ import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -182,20 +183,37 @@ public record Directive(
     public int first() {
       return from == null ? 0 : from;
     }
+
+    /** Oldest first. A partition may have some of them already. */
+    public List<Redone> patchesByRepair() {
+      if (redo == null) {
+        return patches == null ? List.of() : List.of(new Redone(repair, patches));
+      }
+      var all = new ArrayList<>(redo.repairs);
+      if (redo.patchings != null) {
+        redo.patchings.forEach(it -> all.add(new Redone(it.repair(), it.rulings())));
+      }
+      return all;
+    }
   }
 
   /**
    * Some partition may have lost what was published from an epoch on.
    *
    * @param repairs in the order of publishing, with the brief's own last
+   * @param patchings all in the revocation log, also those whose repairs are lost. Null for none
    * @param givenBy the one whose verdicts the brief has
    * @param lostAfter by partition, the actions that it may have lost
    */
   @JsonIgnoreProperties({"reinstates", "mayHaveLeft"})
   public record Redo(
-      long fromEpoch, List<Redone> repairs, long givenBy, @Nullable Losses lostAfter) {}
+      long fromEpoch,
+      List<Redone> repairs,
+      @Nullable List<RevocationLog.Patching> patchings,
+      long givenBy,
+      @Nullable Losses lostAfter) {}
 
-  /** A repair, and the patches that it makes or ends. */
+  /** A repair, and those of its patches that the revocation log lacks. */
   @JsonIgnoreProperties("asked")
   public record Redone(long repair, List<Ruling> patches) {}
 }

@@ -12,6 +12,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,9 +21,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * One group's copy of the numbered changes to who is revoked. Only the coordinator makes them, so
- * every copy is a prefix of its own, and any group can bring another up to date. If it has gone
- * back in time, the {@link #digest} shows which copies are not.
+ * One group's copy of the numbered changes to who is revoked, and what is patched. Only the
+ * coordinator makes them, so every copy is a prefix of its own, and any group can bring another up
+ * to date. If it has gone back in time, the {@link #digest} shows which copies are not.
  */
 public final class RevocationLog {
   private static final int PRINCIPALS_PER_MESSAGE = 2000;
@@ -32,25 +33,34 @@ public final class RevocationLog {
    *
    * @param whole it lists every principal, and stands for all changes before it
    * @param lineage when the coordinator that made it had last been resumed, or 0
+   * @param patchings those that it adds, or all if it is whole
    */
-  public record Change(long version, boolean whole, long lineage, List<PrincipalState> states) {
+  public record Change(
+      long version,
+      boolean whole,
+      long lineage,
+      List<PrincipalState> states,
+      List<Patching> patchings) {
     public static final Codec<Change> CODEC = new Codec<>(Change::write, Change::read);
 
     public Change(long version, boolean whole, List<PrincipalState> states) {
-      this(version, whole, 0, states);
+      this(version, whole, 0, states, List.of());
     }
 
     /** Up to value format 4, the second number has only its lowest bit. */
     private static void write(Encoder out, Change change) {
       out.number(change.version).number(change.lineage * 2 + (change.whole ? 1 : 0));
       PrincipalState.LIST.writer().accept(out, change.states);
+      out.list(change.patchings, Patching.CODEC.writer());
     }
 
+    /** One that release 0.6.0 stored ends with its states. */
     private static Change read(Decoder in) {
       long version = in.number();
       long packed = in.number();
-      return new Change(
-          version, packed % 2 == 1, packed / 2, PrincipalState.LIST.reader().apply(in));
+      List<PrincipalState> states = PrincipalState.LIST.reader().apply(in);
+      List<Patching> patchings = in.hasMore() ? in.list(Patching.CODEC.reader()) : List.of();
+      return new Change(version, packed % 2 == 1, packed / 2, states, patchings);
     }
 
     /** The same in every copy and every release. */
@@ -64,8 +74,16 @@ public final class RevocationLog {
         }
         hash = state.pending() == null ? hash : Hashes.of(hash, state.pending().createdMicros());
       }
+      for (Patching each : patchings) {
+        hash = Hashes.of(hash, each.createdMicros());
+      }
       return hash;
     }
+  }
+
+  /** The patches that a repair makes or ends. They count once it has begun to publish. */
+  public record Patching(long repair, long createdMicros, List<Ruling> rulings) {
+    static final Codec<Patching> CODEC = Codec.json(Patching.class);
   }
 
   private final StateTable<Long, Change> changes;
@@ -77,6 +95,7 @@ public final class RevocationLog {
   private long lineage;
   private final Set<Long> hashes = new HashSet<>(Set.of(0L));
   private final Set<String> principals = new TreeSet<>();
+  private final Set<Patching> patchings = new LinkedHashSet<>();
 
   public RevocationLog(Staging staging) {
     changes =
@@ -110,6 +129,11 @@ public final class RevocationLog {
 
   public Revocations current() {
     return current;
+  }
+
+  /** Oldest first. */
+  public List<Patching> patchings() {
+    return List.copyOf(patchings);
   }
 
   /** All that any change has named. */
@@ -147,17 +171,22 @@ public final class RevocationLog {
 
   /** Makes a change, unless there is nothing in it. For the coordinator alone. */
   public void append(List<PrincipalState> states) {
-    if (!states.isEmpty()) {
-      take(List.of(new Change(version + 1, false, lineage, states)));
+    append(states, List.of());
+  }
+
+  public void append(List<PrincipalState> states, List<Patching> added) {
+    if (!states.isEmpty() || !added.isEmpty()) {
+      take(List.of(new Change(version + 1, false, lineage, states, added)));
     }
   }
 
   /** Makes a whole change, which a copy of up to another version takes too. */
-  public void replaceAll(long otherVersion, List<PrincipalState> changed) {
+  public void replaceAll(long otherVersion, List<PrincipalState> changed, Set<Patching> added) {
+    patchings.addAll(added);
     Revocations next = current.with(changed);
     changed.forEach(state -> principals.add(state.principal()));
     List<PrincipalState> all = principals.stream().map(next::of).toList();
-    take(List.of(new Change(Math.max(version, otherVersion) + 1, true, lineage, all)));
+    take(List.of(new Change(Math.max(version, otherVersion) + 1, true, lineage, all, patchings())));
   }
 
   /** Copies those of another group's changes that come next. */
@@ -185,6 +214,10 @@ public final class RevocationLog {
 
   private void apply(Change change) {
     current = (change.whole ? Revocations.NONE : current).with(change.states);
+    if (change.whole) {
+      patchings.clear();
+    }
+    patchings.addAll(change.patchings);
     version = change.version;
     long hash = change.hash();
     digest = Hashes.of(change.whole ? 0 : digest, hash);
