@@ -11,7 +11,7 @@ Each showed the repaired value without the added call, for a few milliseconds. T
 
 ## Options
 
-All but the last were argued, and not built.
+All but the last two were argued, and not built.
 
 | Option | |
 |---|---|
@@ -20,15 +20,32 @@ All but the last were argued, and not built.
 | Draft the waiting call too, as if it had moved | A loop of calls would become an endless replay |
 | Run the added call live, as a corrected call is | The one complete answer: no draft would follow the commit point. But about 25 places take a live call for one that its parent's first run sent, among them the recovery of lost calls. A slip there loses a call for good, to remove a value that shows for a moment |
 | Wait for the calls ahead, without a limit | A stuck call would keep every wrong cell sealed and unpublished. So would a loop that adds a call in each round |
-| **Wait for them, for up to two seconds** | Chosen |
+| After the commit point, freeze what the added call can reach while the call ahead runs | Right, but each such call needs a round of all partitions to itself. The cell would still show the value in between |
+| Wait for them, for up to two seconds, and then commit | Built first. The seven seeds passed, but a longer wait showed 30, 0, 5 |
+| **Never commit before they have run. If they are stuck, publish the rest as in an outage** | Chosen |
 
 ## The rule
 
-Under a seal, a lane in which an added call waits is let in, through fences too, and its partition does not rest. The calls that run so join the repair like any other.
-After two seconds the partition stores that it has given up, shuts the lane, and rests. It is stored because its report is a promise that its next leader must keep.
+No partition rests under a seal while an added call has no position. Its lane is let in meanwhile, through fences too, and the calls that run so join the repair like any other.
+So no draft follows the commit point, and no value depends on a timer. The partition's stored flag that it had given up is gone.
 
-The seven seeds pass. `LateDraftTest.aCellGoesStraightToItsFinalValue...` showed 30, 0, 5 before, and shows 30, 5.
+Each report names the sources of such lanes. If they have held a seal up for two seconds, the coordinator lifts it and runs an outage's rounds with nobody absent (`UnplacedCalls`).
+The reach begins with all that those sources may call in that service. The seal is tried again when the calls have run, or after a pause that doubles up to a minute.
+
+Two more holes showed on paper.
+
+- **Real outages ignored such calls.** With any service down, the cell switched at once, without the added call. Their reach now begins with these lanes too. `alsoIfAnotherServiceIsDownMeanwhile` has that.
+- **The guard of an outage could stop the call ahead,** because it might spoil what had switched, while the seal needs it to run. So a reach follows lanes, not handlers: where a handler's calls
+  to a service could change, all of its service's calls to that one count as reached. No test of what an outage publishes noticed the difference.
+
+## A wrong guess
+
+The first version went back to the seal as soon as no added call waited. An endless loop that adds a call in each round then never ended: unsealed, the loop outruns its replay, so none waits, and the rounds
+had no time to switch the value that caused the calls. A stall now lasts until none has been seen for two seconds. `aRepairEndsThoughItAddsACallInEachRoundOfAnEndlessLoop` holds that.
 
 ## Left
 
-If the call ahead waits longer, though no partition is silent, the repaired value shows without the added call until that has run. `LateDraftTest.alsoIfThatCallWaitsForLong` is expected to fail.
+No wrong value, but two waits. Both were argued, and only running the added call live would end them.
+
+- The hold is by field, under every key. Code that declares nothing holds all that it can call.
+- If an endless loop adds a call in every round, because of a value that those calls can reach, the repair stays open while the loop runs.

@@ -35,13 +35,16 @@ final class LateDraftTest {
   private static final Endpoint<In> CLAIM = new Endpoint<>("bank", "claim", In.class, "key");
   private static final Endpoint<In> JOIN = new Endpoint<>("shop", "join", In.class, "key");
   private static final Endpoint<In> MATCH = new Endpoint<>("fund", "match", In.class, "key");
+  private static final Endpoint<In> TICK = new Endpoint<>("bank", "tick", In.class, "key");
   private static final int BANK = 1;
   private static final int SHOP = 2;
   private static final int FUND = 3;
+  private static final int ARCHIVE = 4;
 
   private final TestCluster unpick =
       TestCluster.of(
-          new Catalog().add(bank(), 1).add(shop(), 1).add(fund(), 1), Settings.defaults("test"));
+          new Catalog().add(bank(), 1).add(shop(), 1).add(fund(), 1).add(archive(), 1),
+          Settings.defaults("test"));
   private final MemoryCluster cluster = unpick.cluster();
 
   private static Service bank() {
@@ -51,6 +54,7 @@ final class LateDraftTest {
         .handler(
             Handler.of(PAY, 1, (it, in) -> account(it).add(BALANCE, in.number)).writes(BALANCE))
         .handler(Handler.of(CLAIM, 1, LateDraftTest::claim).calls(MATCH))
+        .handler(Handler.of(TICK, 1, LateDraftTest::tick).calls(TICK, PAY))
         .build();
   }
 
@@ -66,6 +70,17 @@ final class LateDraftTest {
         .tables(RATES)
         .handler(Handler.of(MATCH, 1, (it, in) -> pay(it, in.number)).calls(PAY))
         .build();
+  }
+
+  private static Service archive() {
+    Table files = Table.of("archive", "files");
+    files.integer("size");
+    return Service.named("archive").tables(files).build();
+  }
+
+  private static void tick(Context context, In in) {
+    context.call("next", TICK, in);
+    pay(context, account(context).get(INTEREST));
   }
 
   private static Row account(Context context) {
@@ -133,10 +148,48 @@ final class LateDraftTest {
 
   @Test
   void alsoIfThatCallWaitsForLong() {
-    List<Long> seen = balancesIfTheCallWaits(Duration.ofSeconds(10));
+    assertThat(balancesIfTheCallWaits(Duration.ofSeconds(10))).containsExactly(30L, 5L);
+  }
 
-    assertThat(seen).endsWith(5L);
-    KnownBug.stillBreaks(() -> assertThat(seen).doesNotContain(0L));
+  @Test
+  void alsoIfAnotherServiceIsDownMeanwhile() {
+    cluster.group(ARCHIVE).stop(0);
+    joinWithNoBonus();
+    unpick.as("bot").call(PAY, new In("a", 30));
+
+    unpick.startRevoking("bot");
+    letTimePass();
+
+    assertThat(unpick.get(BONUS, "a")).isEqualTo(5);
+    assertThat(unpick.get(BALANCE, "a")).isEqualTo(30);
+  }
+
+  @Test
+  void whatTheAddedCallCannotReachIsPublishedMeanwhile() {
+    joinWithNoBonus();
+    unpick.as("bot").call(PAY, new In("a", 30));
+
+    RepairView repair = unpick.startRevoking("bot");
+    letTimePass();
+
+    assertThat(unpick.get(BONUS, "a")).isEqualTo(5);
+    assertThat(unpick.get(BALANCE, "a")).isEqualTo(30);
+    assertThat(unpick.show(repair).holdingUp())
+        .extracting(RepairView.Holdup::partition)
+        .containsExactly("bank/0");
+  }
+
+  @Test
+  void aRepairEndsThoughItAddsACallInEachRoundOfAnEndlessLoop() {
+    unpick.as("ann").insert(ACCOUNTS, "a", Map.of("balance", 0, "interest", 2));
+    unpick.as("bot").set(INTEREST, "a", 0L);
+    unpick.settleAfterEachWrite(false);
+    unpick.as("ann").call(TICK, new In("a", 0));
+
+    RepairView repair = unpick.startRevoking("bot");
+    letTimePass();
+
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
   }
 
   private RepairView draftTheBonusWhileTheShopIsDown() {

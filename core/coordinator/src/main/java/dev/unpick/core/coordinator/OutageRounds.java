@@ -21,8 +21,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets an epoch publish while silent partitions hold its frontier. It is safe to take any partition
- * for absent, so only {@link OwedSwitches} are stored.
+ * Lets an epoch publish while silent partitions or {@link UnplacedCalls} hold it up. It is safe to
+ * take any partition for absent, so only {@link OwedSwitches} are stored.
  */
 final class OutageRounds {
   /** Held cells can keep damaging free ones, and must not be sealed all the time for that. */
@@ -41,9 +41,10 @@ final class OutageRounds {
   private long switchedAt;
   private Position frontier = Position.START;
 
-  // The last reach, and by partition the flows that it is from.
+  // The last reach, and the flows and calls that it is from.
   private @Nullable Reach reach;
   private Map<Integer, Flows> surveyed = Map.of();
+  private Callees unplaced = Callees.NONE;
 
   /** The supplier gives the clock value before which the repair changes nothing. */
   OutageRounds(
@@ -106,11 +107,16 @@ final class OutageRounds {
     return names;
   }
 
-  /** The floor is the frontier of all partitions. None is absent unless it is held up. */
-  void advance(Set<Integer> absent, Position floor, long now) {
+  /**
+   * The floor is the frontier of all partitions. None is absent unless it is held up.
+   *
+   * @param stalled it needs rounds even if none is
+   */
+  void advance(Set<Integer> absent, boolean stalled, Position floor, long now) {
     owed.settle(repair.epoch(), (it, round) -> stageOf(it, round) == Outage.Stage.SWITCHED);
-    if (outage == null || !outage.absent().equals(absent)) {
-      outage = absent.isEmpty() ? null : begin(absent, floor, now);
+    boolean needed = stalled || !absent.isEmpty();
+    if (outage == null || !outage.absent().equals(absent) || !needed) {
+      outage = needed ? begin(absent, floor, now) : null;
       reach = null;
     }
     Outage round = outage;
@@ -212,12 +218,14 @@ final class OutageRounds {
     for (int partition : presentIn(round)) {
       flows.put(partition, Objects.requireNonNull(surveyOf(partition, round)).flows());
     }
-    if (reach == null || !flows.equals(surveyed)) {
+    Callees waiting = UnplacedCalls.inLanes(reports, repair.epoch(), presentIn(round));
+    if (reach == null || !flows.equals(surveyed) || !waiting.equals(unplaced)) {
       surveyed = flows;
+      unplaced = waiting;
       var present = new TreeMap<String, Flows>();
       flows.forEach((it, own) -> present.merge(catalog.ofPartition(it).name(), own, Flows::plus));
       var services = new TreeSet<String>();
-      Callees called = Callees.NONE;
+      Callees called = waiting;
       for (int partition : round.absent()) {
         services.add(catalog.ofPartition(partition).name());
         called = called.plus(reports.callees(partition).since(round.since()));

@@ -47,6 +47,7 @@ final class RepairProgress {
   private final OutageRounds rounds;
   private final Sealing sealing;
   private final Turns turns;
+  private final UnplacedCalls unplaced;
 
   /** The silent partitions, if they hold the frontier, and the frontier of the others. */
   private Set<Integer> absent = Set.of();
@@ -71,6 +72,7 @@ final class RepairProgress {
     briefs = new RulingSender(repair, repairStore);
     this.reports = reports;
     sealing = new Sealing(repair, repairStore, reports, stored.seal());
+    unplaced = new UnplacedCalls(reports, repair.epoch());
     turns = new Turns(stored.turns(), repair.epoch());
     rounds =
         new OutageRounds(
@@ -116,11 +118,13 @@ final class RepairProgress {
       return false;
     }
     issued = Position.max(issued, position);
-    rounds.advance(absent, issued, now);
+    unplaced.observe(sealing.isPending(), now);
+    rounds.advance(absent, unplaced.haveStalled(), issued, now);
     mayGuess = haveRoundsEnded();
 
     boolean futile =
         yields
+            || unplaced.haveStalled()
             || position.isBefore(rest)
             || computed.holders().keySet().stream()
                 .anyMatch(partition -> reports.isSilent(partition, now));
@@ -138,7 +142,9 @@ final class RepairProgress {
     turns.observe(absent, partition -> reports.isSilent(partition, now), now);
     sealing.observe(issued);
     sealing.finishIfAtRest(bystanders);
-    if (turns.areTaken(now)) {
+    if (unplaced.haveStalled()) {
+      sealing.lift();
+    } else if (turns.areTaken(now)) {
       sealing.sealForTurns(now);
     } else if (absent.isEmpty()) {
       sealing.sealWhenNear(issued, bystanders, fenceWidth.isWide(), now);
@@ -343,6 +349,9 @@ final class RepairProgress {
 
   /** Under a seal the low marks only follow the clocks, and so name nobody. */
   private Map<Integer, String> reasons() {
+    if (unplaced.haveStalled() && absent.isEmpty()) {
+      return unplaced.holders();
+    }
     if (sealing.isPending()) {
       return sealing.unrested(bystanders).holders();
     }

@@ -129,7 +129,7 @@ final class Sealing {
     }
   }
 
-  /** Nothing can become final in an outage, so no write is to wait for that. */
+  /** Nothing can become final for now, so no write is to wait for that. */
   void lift() {
     if (isPending()) {
       stored.set(stored.get().lifted());

@@ -62,6 +62,9 @@ final class Amendments {
   /** How many of a lane's are about calls that exist only in the replay. */
   private final Map<Delivery.Lane, Integer> added = new HashMap<>();
 
+  /** The same, by source. */
+  private final Map<Integer, Integer> addedBy = new HashMap<>();
+
   /**
    * What a job has found for an amendment, among the actions up to a clock value.
    *
@@ -137,6 +140,7 @@ final class Amendments {
   private void countAdded(Kept kept, int more) {
     if (!kept.amendment.call().wasSentLive()) {
       added.merge(kept.lane(), more, (was, _) -> was + more == 0 ? null : was + more);
+      addedBy.merge(kept.source, more, (was, _) -> was + more == 0 ? null : was + more);
     }
   }
 
@@ -202,6 +206,11 @@ final class Amendments {
   /** Those in which a call that the replay has added waits for the one before it. */
   Set<Delivery.Lane> lanesWithAddedCalls() {
     return added.keySet();
+  }
+
+  /** The partitions from which those lanes come. */
+  Set<Integer> addingSources() {
+    return new TreeSet<>(addedBy.keySet());
   }
 
   boolean isEmpty() {

@@ -218,7 +218,7 @@ final class LiveGuard {
 
   /** The seal waits for such a call, so nothing that lasts until the switch may hold it up. */
   private boolean isAheadOfAnAddedCall(Action action) {
-    return attempt.fence().seal().awaitsAddedCalls()
+    return attempt.fence().seal().isPending()
         && action.origin() instanceof Origin.Called call
         && attempt
             .amendments()
@@ -228,8 +228,7 @@ final class LiveGuard {
 
   /** A call for which an amendment waits can make work, though it reads nothing wrong. */
   private boolean sealsLaneOf(Action action) {
-    Seal seal = attempt.fence().seal();
-    boolean pending = (seal.holds() && !seal.isFinal()) || publisher.partial().seal().holds();
+    boolean pending = attempt.fence().seal().isPending() || publisher.partial().seal().holds();
     if (!pending || !(action.origin() instanceof Origin.Called call)) {
       return false;
     }

@@ -330,10 +330,6 @@ public final class RepairAttempt {
     drive(Directive.Drive.alone(number, mark), Set.of(), 0, now);
   }
 
-  private boolean hasUnplacedCalls() {
-    return !amendments.lanesWithAddedCalls().isEmpty();
-  }
-
   boolean isAlone() {
     return phase.get() == AttemptPhase.ENDING_ALONE;
   }
@@ -448,7 +444,6 @@ public final class RepairAttempt {
     } else {
       messenger.links().store();
     }
-    news |= hasUnplacedCalls() && fence.seal().losesPatience(now);
     keys.flush();
     news |= neighbours.compare(queue.used(), isApplying());
     queue.flush();
@@ -508,7 +503,8 @@ public final class RepairAttempt {
         messenger.links().received(),
         tallies.get(),
         publisher.isStaging(),
-        fence.seal().restsUnder(marks.ofWork(isAlone()), hasUnplacedCalls()),
+        fence.seal().restsUnder(marks.ofWork(isAlone()), !amendments.addingSources().isEmpty()),
+        amendments.addingSources(),
         publisher.partial().stage(marks::restWithout),
         tallies.digests());
   }

@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Outage;
+import dev.unpick.core.flow.Callees;
 import dev.unpick.core.flow.Fields;
 import dev.unpick.core.flow.Flow;
 import dev.unpick.core.flow.Flows;
@@ -38,9 +39,8 @@ final class SwitchGuard {
     }
 
     /** Whether an action that may change could take that beyond the reach. */
-    boolean isPassedBy(String service, Flow flow) {
-      return !reach.fieldsOf(service).include(flow.writes())
-          || !reach.calls().include(flow.calls());
+    boolean isPassedBy(String service, Flow flow, Callees calls) {
+      return !reach.fieldsOf(service).include(flow.writes()) || !reach.calls().include(calls);
     }
 
     static Limit read(Decoder in) {
@@ -162,10 +162,13 @@ final class SwitchGuard {
     }
     String service = parts.service().name();
     Limit last = limits.get().getLast();
-    return (mayChange || last.reach.changesReads(service, flow, last.absent))
-        && ((aboutToSwitch && !flow.writes().isEmpty())
-            || last.isPassedBy(service, flow)
-            || !limits.get().stream().allMatch(it -> it.reach.calls().include(flow.calls())));
+    if (!mayChange && !last.reach.changesReads(service, flow, last.absent)) {
+      return false;
+    }
+    Callees calls = flows().inLanesOf(flow);
+    return (aboutToSwitch && !flow.writes().isEmpty())
+        || last.isPassedBy(service, flow, calls)
+        || !limits.get().stream().allMatch(it -> it.reach.calls().include(calls));
   }
 
   /** Under its own key. A call for which an amendment waits is replayed whatever it has read. */
@@ -176,8 +179,9 @@ final class SwitchGuard {
   /** Whether another seal could let a waiting action in, by a reach that knows of its reads. */
   boolean needsAnotherSeal(Action action, Run run, Outage outage) {
     Limit last = limits.get().getLast();
+    Flow flow = flowOf(action, run);
     return !last.absent.equals(parts.catalog().servicesOf(outage.absent()))
-        || last.isPassedBy(parts.service().name(), flowOf(action, run));
+        || last.isPassedBy(parts.service().name(), flow, flows().inLanesOf(flow));
   }
 
   /** What an action that was let in may write is held from then on, if it may change. */

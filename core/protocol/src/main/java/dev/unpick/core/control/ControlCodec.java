@@ -3,6 +3,7 @@ package dev.unpick.core.control;
 import dev.unpick.core.flow.Callees;
 import dev.unpick.core.question.ListSize;
 import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.Claimed;
 import dev.unpick.model.api.Sum;
 import dev.unpick.model.api.Tally;
@@ -13,6 +14,7 @@ import dev.unpick.model.codec.HistoryCodec;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 
 /** The binary forms of reports and directives, which cross the cluster every few milliseconds. */
 public final class ControlCodec {
@@ -114,23 +116,36 @@ public final class ControlCodec {
         .map(progress.sent(), Encoder::count, ControlCodec::writeSent)
         .map(progress.received(), Encoder::count, Encoder::number);
     writeTally(out, progress.tally());
-    out.flag(progress.staging()).number(progress.restsUnder()).constant(progress.stage());
+    out.count(progress.unplacedFrom().size() << 1 | (progress.staging() ? 1 : 0));
+    progress.unplacedFrom().forEach(out::count);
+    out.number(progress.restsUnder()).constant(progress.stage());
     Digests.CODEC.writer().accept(out, progress.digests());
   }
 
   private static Report.Progress readProgress(Decoder in) {
     long epoch = in.number();
     int rulings = Math.toIntExact(in.number());
+    boolean applying = in.flag();
+    Position lowMark = in.position();
+    Map<Integer, Report.Sent> sent = in.map(Decoder::count, ControlCodec::readSent);
+    Map<Integer, Long> received = in.map(Decoder::count, Decoder::number);
+    Tally tally = readTally(in);
+    int unplacedAndStaging = rulings < 0 ? in.count() : 0;
+    var unplacedFrom = new TreeSet<Integer>();
+    for (int left = unplacedAndStaging >> 1; left > 0; left--) {
+      unplacedFrom.add(in.count());
+    }
     return new Report.Progress(
         epoch,
         rulings < 0 ? ~rulings : rulings,
-        in.flag(),
-        in.position(),
-        in.map(Decoder::count, ControlCodec::readSent),
-        in.map(Decoder::count, Decoder::number),
-        readTally(in),
-        rulings < 0 && in.flag(),
+        applying,
+        lowMark,
+        sent,
+        received,
+        tally,
+        (unplacedAndStaging & 1) != 0,
         rulings < 0 ? in.number() : Directive.Drive.UNSEALED,
+        unplacedFrom,
         rulings < 0 ? in.constant(List.of(Outage.Stage.values())) : Outage.Stage.UNDECIDED,
         rulings < 0 ? Digests.CODEC.reader().apply(in) : Digests.NONE);
   }

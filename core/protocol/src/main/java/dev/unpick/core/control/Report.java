@@ -92,6 +92,8 @@ public record Report(
    * @param received by peer, the last packet taken from it
    * @param staging it has drafts to add to history before its keys switch
    * @param restsUnder its seal, if it has nothing left to draft
+   * @param unplacedFrom the partitions whose replays have added calls that have no position yet,
+   *     since the calls ahead of them have not run
    * @param stage in the round of the report's survey
    */
   public record Progress(
@@ -104,6 +106,7 @@ public record Report(
       Tally tally,
       boolean staging,
       long restsUnder,
+      Set<Integer> unplacedFrom,
       Outage.Stage stage,
       Digests digests) {
 
@@ -117,7 +120,18 @@ public record Report(
 
     public Progress withLowMark(Position mark, long seal) {
       return new Progress(
-          epoch, rulings, applying, mark, sent, received, tally, staging, seal, stage, digests);
+          epoch,
+          rulings,
+          applying,
+          mark,
+          sent,
+          received,
+          tally,
+          staging,
+          seal,
+          unplacedFrom,
+          stage,
+          digests);
     }
 
     /** Whether only a message can give it work, for good or until its seal is lifted. */

@@ -6,7 +6,9 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The handlers that some code may call.
@@ -45,6 +47,29 @@ public record Callees(Map<String, Long> until) {
   /** It may say no where a whole service stands for its handlers. */
   public boolean include(Callees others) {
     return areAny() || until.keySet().containsAll(others.until.keySet());
+  }
+
+  /** Those in some services. */
+  public Callees in(Set<String> services) {
+    var some = new TreeMap<String, Long>();
+    until.forEach(
+        (name, clock) -> {
+          if (name.equals(EVERY)) {
+            services.forEach(service -> some.merge(service, clock, Math::max));
+          } else if (services.contains(serviceOf(name))) {
+            some.merge(name, clock, Math::max);
+          }
+        });
+    return new Callees(some);
+  }
+
+  Set<String> services() {
+    return until.keySet().stream().map(Callees::serviceOf).collect(Collectors.toSet());
+  }
+
+  private static String serviceOf(String name) {
+    int dot = name.indexOf('.');
+    return dot < 0 ? name : name.substring(0, dot);
   }
 
   public Callees plus(Callees others) {

@@ -44,6 +44,15 @@ public record Flows(Map<String, Flow> byHandler) {
     return byHandler.values().stream().map(Flow::calls).reduce(Callees.NONE, Callees::plus);
   }
 
+  /**
+   * A flow's calls, and all that could wait ahead of them. A call that a replay adds needs those to
+   * run, so nothing may switch that they could spoil.
+   */
+  public Callees inLanesOf(Flow flow) {
+    Callees own = flow.calls();
+    return own.areAny() || own.until().isEmpty() ? own : own.plus(calls().in(own.services()));
+  }
+
   public Fields writtenBy(Predicate<String> handlers) {
     return byHandler.keySet().stream()
         .filter(handlers)

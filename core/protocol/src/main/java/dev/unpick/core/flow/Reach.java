@@ -47,7 +47,7 @@ public record Reach(Map<String, Fields> fields, Callees calls) {
           if (reach.reaches(service, handler.getKey(), flow, absent)
               && reached.add(List.of(service, handler.getKey()))) {
             reach.fields.merge(service, flow.writes(), Fields::plus);
-            reach = new Reach(reach.fields, reach.calls.plus(flow.calls()));
+            reach = new Reach(reach.fields, reach.calls.plus(flows.getValue().inLanesOf(flow)));
           }
         }
       }
