@@ -351,3 +351,11 @@ These have had no second reader: `MoneyStartsFromTheLedger`, the script of K4, a
 
 `ChosenHistoryTest.soIsOneOf…` had once counted three runs of a refund. With a pause at its end it did so in ten runs of ten, and each time the third came from `LeaderWarmUp`: a follower rehearses a request on a machine that it throws away. Nothing was committed twice.
 All its tests now read the committed books, and none counts runs. That one demands a balance of 500 before each side's refund and of 0 after it, on the loser too.
+## The tail of a resumed log
+
+[The rule](resuming-from-a-replaced-leader.md#the-tail-is-always-in-doubt) changed these. Six tests moved from `PartitionGoesBackTest` to `ReplacedLeaderTest`.
+
+| Test | Now |
+|---|---|
+| `aPersonIsAskedIfThatLeaderHasUsedALostCallersPosition`, `anActionThatOnlyLiesBetweenTwoLossesIsNoNamesake` | No two leaders share a position. `alsoIfBothRanAnActionInTheSameMicrosecond` plays the same, and wants both ledgers right with nobody asked |
+| `DoubtPassesOnTest.norDoesAPostingThatBothItsEndsHaveLost` | Its sale ended the survivor's log, which looks like a replaced leader's. It still pays once, but the question is about the posting. A second case, with an election after the sale, has the old assertions |

@@ -21,7 +21,7 @@ A restore's cut has only committed batches, and keeps its exact time. So does a 
 
 ## Checks
 
-`PartitionGoesBackTest.alsoIfItsLogEndsInWhatALeaderDidAfterItWasReplaced`. In seeds with deposed leaders, the simulator now cuts a leader off, lets clients go on writing to it, and resumes from its replica.
+`ReplacedLeaderTest`. In seeds with deposed leaders, the simulator now cuts a leader off, lets clients go on writing to it, and resumes from its replica.
 
 ## Two actions at one position
 
@@ -53,3 +53,26 @@ Such a skipped call also kept a later redo from ending, since an amendment waits
 - The tail's calls run after the resume, behind the calls of later actions that are lost. A replay's new call was placed by a search that stops at the first later caller, so it ran before the tail's. Such calls now have an index term of their own (`LateCalls`).
   The oracle had the same belief: it blamed the lost calls for overtaking, and let a new call follow one of them.
 - Both leaders count serial numbers on from the same one. So a number that a lost action was given can also stand on one of the tail's. No survivor knows which.
+
+## The tail is always in doubt
+
+Three wrong answers were left, found by reading. `ReplacedLeaderTest` then showed each: with the coordinator and the ledger resumed too, a tip was paid twice; two bills had number 2, and nobody was told; a namesake's own call never ran. A fourth turned up: a call of the tail paid again unasked, even with a witness.
+All came from waiting for a witness, and curing a collision afterwards. The rule is now: **what a leader does before it knows that its batch is committed, it does as if it had been replaced.**
+
+| It gives out | Then |
+|---|---|
+| A position past its committed ceiling | It is odd, and in one of 16 classes that its term selects. All other positions are even. Every 16th term begins a lineage. So no two leaders share a position, and `Namesakes` and its digests are gone |
+| An outside effect, or a call that may lead to one | Each batch says from which action on those were still uncommitted (`LogTail`). A resume asks about them, witness or not. That is the batches in flight, where it was a whole lease |
+| A serial number, live or in a repair | The same record has the numbers, and `history-lost` lists them |
+
+| Rejected (argued) | Why |
+|---|---|
+| A resume drops what its survivor did not know to be committed | After a power cut that is acknowledged writes, which the survivor has |
+| Make the namesake's call under the same identity | Amendments, effect keys and orders by id would still confuse the two |
+| One class for each term, for all positions | With 16 classes a partition has 62,000 positions a second. Now it has 500,000, and 31,000 only while its ceiling is late |
+| Each new leader skips serial numbers | Every failover would leave a gap in every sequence |
+
+**Why serial numbers can only be listed.** Take a survivor whose last batch issues 7. In one world that batch was committed and its client has 7, so the action must keep it. In the other a successor gave 7 to a lost action. The survivor's disk is the same in both.
+To keep the two apart beforehand, a successor that lacks the batch must leave out every number that its predecessor may have issued. It cannot know that there was none, so each failover would leave a gap.
+
+The costs: about 20 bytes in a batch that has calls, effects or numbers, and after 16 elections a partition's ids have a lineage. The simulator no longer drops a tail that collides.

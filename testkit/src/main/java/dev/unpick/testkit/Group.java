@@ -21,11 +21,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One replicated group: a committed log, at most one leader that can extend it, and its faults. */
@@ -314,16 +311,6 @@ public final class Group {
 
     public Point point() {
       return point;
-    }
-
-    /** Whether it has an action at a position that the group has since given to another. */
-    public boolean collides() {
-      Set<Long> taken = clocksOf(log.stream().skip(point.batches)).collect(Collectors.toSet());
-      return clocksOf(proposalsOf(author).stream()).anyMatch(taken::contains);
-    }
-
-    private static Stream<Long> clocksOf(Stream<Batch> batches) {
-      return batches.flatMap(batch -> batch.records().stream()).map(Batch.Append::clock);
     }
 
     /** Call it after {@link #resumeFrom} its point. A resume commits all that its survivor has. */

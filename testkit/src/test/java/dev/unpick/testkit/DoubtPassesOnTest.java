@@ -79,11 +79,15 @@ final class DoubtPassesOnTest {
   }
 
   private void assertPaidOnceAndAsked(String service) {
+    assertPaidOnceAndAskedAbout(service + ":wire");
+  }
+
+  private void assertPaidOnceAndAskedAbout(String kind) {
     assertThat(wires("a")).isOne();
     assertThat(
             unpick.cluster().inspector(Viewer.operator("olga")).decisionGroups(DecisionFilter.OPEN))
         .extracting(DecisionGroup::id)
-        .containsExactly("outcome-unknown:" + service + ":wire");
+        .containsExactly("outcome-unknown:" + kind);
   }
 
   @Test
@@ -100,13 +104,21 @@ final class DoubtPassesOnTest {
     assertPaidOnceAndAsked("shop");
   }
 
-  @Test
-  void norDoesAPostingThatBothItsEndsHaveLost() {
+  /**
+   * A sale at the very end of the log may be a replaced leader's, so its posting is asked about.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAPostingThatBothItsEndsHaveLost(boolean endsTheLog) {
     unpick.as("till").call(sell, new Order("earlier"));
     unpick.settleAfterEachWrite(false);
     Group.Point ledger = bank.point();
     bank.stop(0);
     unpick.as("till").call(sell, new Order("a"));
+    if (!endsTheLog) {
+      shop.restart();
+      unpick.cluster().timeline().runFor(Duration.ofMillis(100));
+    }
     Group.Point sender = shop.point();
     bank.start();
     unpick.advance(Duration.ofMinutes(2));
@@ -119,7 +131,7 @@ final class DoubtPassesOnTest {
     unpick.advance(Duration.ofSeconds(3));
     unpick.advance(Duration.ofMinutes(2));
 
-    assertPaidOnceAndAsked("bank");
+    assertPaidOnceAndAskedAbout(endsTheLog ? "shop:posting" : "bank:wire");
     unpick.as("till").call(sell, new Order("b"));
     assertThat(wires("b")).isOne();
   }

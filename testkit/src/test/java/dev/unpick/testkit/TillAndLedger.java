@@ -24,6 +24,7 @@ final class TillAndLedger {
   record Sale(String customer, String item) {}
 
   static final Endpoint<Sale> SELL = new Endpoint<>("till", "sell", Sale.class, "customer");
+  static final Endpoint<Sale> BILL = new Endpoint<>("till", "bill", Sale.class, "customer");
   private static final Endpoint<Sale> POST =
       new Endpoint<>("ledger", "post", Sale.class, "customer");
 
@@ -49,6 +50,7 @@ final class TillAndLedger {
                   Service.named("till")
                       .tables(TABS, MENU)
                       .handler(Handler.of(SELL, 1, TillAndLedger::sell))
+                      .handler(Handler.of(BILL, 1, TillAndLedger::bill))
                       .effect(TIP)
                       .handler(
                           Handler.of(
@@ -78,6 +80,10 @@ final class TillAndLedger {
             : order;
     append(context.row(TABS, sale.customer), SOLD, sale.item);
     context.call("post", POST, sale);
+  }
+
+  private static void bill(Context context, Sale sale) {
+    append(context.row(TABS, sale.customer), SOLD, "#" + context.serial("bills", "bill"));
   }
 
   private static void post(Context context, Sale sale) {

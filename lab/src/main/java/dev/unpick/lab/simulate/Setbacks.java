@@ -79,12 +79,8 @@ final class Setbacks {
         parted - lost,
         () -> {
           var _ = pasts.rewind(group, parted);
-          // The checkers know an action by its position.
-          boolean keepsTheRest = !stray.collides();
           takeBack(group, () -> group.resumeFrom(stray.point()));
-          if (keepsTheRest) {
-            stray.commitTheRest();
-          }
+          stray.commitTheRest();
         });
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.core.history;
 
+import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
@@ -11,7 +12,8 @@ import java.util.List;
 
 /**
  * Turns a partition's clock values into positions. A lost history may have used any later value, if
- * its clock was wrong, so each loss begins a lineage whose positions no other has.
+ * its clock was wrong, so each loss begins a lineage whose positions no other has. So does every
+ * 16th term, since the {@linkplain Clock#tick values of terms} then come round again.
  */
 final class LivePositions {
   private record Lineage(long afterClock, int number) {}

@@ -42,6 +42,7 @@ public final class Serials {
           in -> new Granted(in.number(), in.hasMore() ? in.number() : UNDATED));
 
   private final Clock clock;
+  private final LogTail tail;
   private final StateTable<String, Long> issued;
   private final StateTable<Claim, Granted> replayed;
 
@@ -83,7 +84,8 @@ public final class Serials {
   /** The clock is at or after every position that the claim's action has had. */
   private record Granted(long number, long clock) {}
 
-  public Serials(Staging staging, Deployment service, int partition, Clock clock) {
+  public Serials(Staging staging, Deployment service, int partition, Clock clock, LogTail tail) {
+    this.tail = tail;
     this.clock = clock;
     this.staging = staging;
     issued = staging.table(Spaces.SERIALS, Tables.Serials.ISSUED, Serials::key, Codec.NUMBER);
@@ -129,9 +131,14 @@ public final class Serials {
 
   public synchronized long issue(String sequence) {
     long number = peek(sequence, 0);
-    issued.put(sequence, count(sequence) + 1);
+    countIssued(sequence, number);
     shared.computeIfPresent(sequence, (_, count) -> count + 1);
     return number;
+  }
+
+  private void countIssued(String sequence, long number) {
+    issued.put(sequence, count(sequence) + 1);
+    tail.issued(sequence, number);
   }
 
   /** The number that an action took under a name in any replay, or null if it has none. */
@@ -189,8 +196,9 @@ public final class Serials {
   /** Call it before a job's drafts are stored. */
   public synchronized void storeDrawn() {
     for (Claim claim : unstored) {
-      issued.put(claim.sequence, count(claim.sequence) + 1);
-      stage(claim, Objects.requireNonNull(recent.get(claim)));
+      Granted granted = Objects.requireNonNull(recent.get(claim));
+      countIssued(claim.sequence, granted.number);
+      stage(claim, granted);
     }
     unstored.clear();
     while (!uncommitted.isEmpty() && uncommitted.getFirst().batch <= staging.committedBatch()) {

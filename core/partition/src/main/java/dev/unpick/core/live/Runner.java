@@ -268,6 +268,7 @@ public final class Runner {
     parts.history().append(action);
     writes.forEach(parts.rows()::apply);
     parts.flows().ran(action);
+    parts.tail().ran(action);
     if (task.again) {
       Reruns.note(parts, action);
     }

@@ -422,6 +422,7 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
     recovery.flush(now);
     parts.calls().flush(now);
     coordinatorClient.flush(now);
+    parts.tail().flush();
     parts.clock().secure(now);
     recovery.stampMessages();
     return parts.post().drain(changes.record(parts.staging().seal(), now));

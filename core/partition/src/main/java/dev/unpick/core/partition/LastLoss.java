@@ -16,11 +16,9 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /** What a partition has last lost of its history, and whether a person has dealt with that. */
 public final class LastLoss {
@@ -29,8 +27,6 @@ public final class LastLoss {
 
   /** A key that is dated later than this from now has come from a clock that proves nothing. */
   private static final long CLOCKS_APART_MICROS = 2_000_000;
-
-  private static final int STRAYS_KEPT = 16;
 
   /** When it was found, or 0. Each loss has a later time than the one before. */
   private final Register<Long> foundAt;
@@ -60,9 +56,6 @@ public final class LastLoss {
 
   private final Register<RedoneLosses> redone;
 
-  /** The last few times in which a leader may have gone on alone, after it was replaced. */
-  private final Register<List<HistoryLost>> strayed;
-
   /** Whether the coordinator has spoken to this leader since the last loss. */
   private boolean directed;
 
@@ -81,14 +74,6 @@ public final class LastLoss {
                 (out, all) -> out.map(all, Encoder::count, Encoder::number),
                 in -> in.map(Decoder::count, Decoder::number)),
             Map.of());
-    strayed =
-        staging.register(
-            Spaces.PACKETS,
-            Tables.Packets.STRAYED,
-            new Codec<>(
-                (out, all) -> out.list(all, HistoryLost.CODEC.writer()),
-                in -> in.list(HistoryLost.CODEC.reader())),
-            List.of());
     sharedOfPeers = new ConcurrentSkipListMap<>(ofPeers.get());
     var unnoted =
         staging.register(Spaces.PACKETS, Tables.Packets.PEER_LOSSES_SINCE, Codec.NUMBER, 0L);
@@ -144,18 +129,6 @@ public final class LastLoss {
 
   public RedoneLosses redone() {
     return redone.get();
-  }
-
-  public void strayed(long afterClock, long throughClock) {
-    var time = new HistoryLost(afterClock, throughClock, false, false);
-    if (time.hasEnd() && !strayed.get().contains(time)) {
-      strayed.set(
-          Stream.concat(Stream.of(time), strayed.get().stream()).limit(STRAYS_KEPT).toList());
-    }
-  }
-
-  boolean mayBeStray(long clock) {
-    return strayed.get().stream().anyMatch(time -> time.spans(clock));
   }
 
   void ranAgain(long clock) {

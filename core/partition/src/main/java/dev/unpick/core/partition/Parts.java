@@ -6,6 +6,7 @@ import dev.unpick.core.exec.Executor;
 import dev.unpick.core.history.CounterMarks;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Listings;
+import dev.unpick.core.history.LogTail;
 import dev.unpick.core.history.Rows;
 import dev.unpick.core.history.Schema;
 import dev.unpick.core.history.Serials;
@@ -37,6 +38,7 @@ public record Parts(
     Rows rows,
     CounterMarks counters,
     Serials serials,
+    LogTail tail,
     Listings listings,
     Executor executor,
     Deployments deployments,
@@ -59,6 +61,7 @@ public record Parts(
     var rows = new Rows(staging, schema);
     var counters = new CounterMarks(staging);
     var history = new History(id, staging, rows, counters);
+    var tail = new LogTail(staging);
     var post = new Outputs(id);
     var executor = new Executor(catalog, service, settings);
     return new Parts(
@@ -74,7 +77,8 @@ public record Parts(
         history,
         rows,
         counters,
-        new Serials(staging, service, id, clock),
+        new Serials(staging, service, id, clock, tail),
+        tail,
         new Listings(staging, history.revisions()),
         executor,
         new Deployments(staging, catalog, id, executor, clock, schema),

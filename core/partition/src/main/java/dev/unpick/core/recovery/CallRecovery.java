@@ -3,7 +3,6 @@ package dev.unpick.core.recovery;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
-import dev.unpick.core.partition.Namesakes;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.StateTable;
@@ -176,9 +175,7 @@ public final class CallRecovery {
       }
       question =
           new Frame.Callers(
-              search.checked,
-              page.calls.stream().map(CallRecovery::callerOf).toList(),
-              page.calls.stream().map(Namesakes::digestOf).toList());
+              search.checked, page.calls.stream().map(CallRecovery::callerOf).toList());
     }
     askedAt.put(source, now);
     parts.post().send(source, question);
@@ -196,8 +193,6 @@ public final class CallRecovery {
       var id = new ActionId(parts.id(), call.position());
       if (lost.contains(callerOf(call))) {
         followUps.accept(Ruling.Verdict.orphaned(id, search.lostCallers == Lost.ALL));
-      } else if (answer.namesakes().contains(callerOf(call))) {
-        followUps.accept(Namesakes.ask(id, new ActionId(source, callerOf(call))));
       }
     }
     save(source, search.at(page.next, search.fetched));

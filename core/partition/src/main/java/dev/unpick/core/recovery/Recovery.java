@@ -23,7 +23,6 @@ import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.store.CommitTime;
 import dev.unpick.model.store.Spaces;
@@ -57,6 +56,7 @@ public final class Recovery implements HistoryCheck.Listener {
   private final Relay relay;
   private final RedoWindow window;
   private final Register<Long> lineage;
+
   private long horizon;
 
   /** The same in all histories of this partition, or 0 if it is unknown. */
@@ -85,6 +85,10 @@ public final class Recovery implements HistoryCheck.Listener {
     var issued =
         new LeaderTerms.Issued(0, 0, kept, Math.min(kept, parts.clock().beforeOtherLeaders()));
     tenures = new LeaderTerms(staging, Spaces.PACKETS, parts.term(), issued, now);
+    parts.tail().takeOver(kept);
+    if (termsComeRound(staging)) {
+      beginLineage();
+    }
     parts.coverage().heard(parts.id(), tenures.own(), List.of());
     check = new HistoryCheck(staging, post, tenures, parts.clock()::read, this);
     idleLinkProbe =
@@ -115,6 +119,14 @@ public final class Recovery implements HistoryCheck.Listener {
         realign(peer, tenures.lostBefore(now));
       }
     }
+  }
+
+  /** Whether this leader could give an action the same clock value as one that it has replaced. */
+  private static boolean termsComeRound(Staging staging) {
+    long last = staging.store().lastBatch();
+    return last != 0
+        && Staging.termOf(last) / Clock.TERMS_APART
+            != Staging.termOf(staging.openBatch()) / Clock.TERMS_APART;
   }
 
   /**
@@ -164,6 +176,9 @@ public final class Recovery implements HistoryCheck.Listener {
       lost = lost.plus(HistoryLost.after(Math.max(partedMicros, Math.max(horizon, birthMicros))));
     }
     raise(lost, now);
+    if (isResumed) {
+      doubtTail(parts.staging().store().lastBatch(), now);
+    }
     // If all have gone back to one time, no peer has heard more.
     if (isResumed || lastRestore.wasUneven()) {
       idleLinkProbe.pingEverybody();
@@ -188,7 +203,7 @@ public final class Recovery implements HistoryCheck.Listener {
       raise(found, now);
       idleLinkProbe.pingEverybody();
     }
-    doubtStrays(found.afterClock(), tenures.strayedThrough(heard), now);
+    doubtTail(tenures.lastStrayBatch(heard), now);
     if (witness != Catalog.COORDINATOR) {
       // Its look-ups may have registered it as a reader in what is lost.
       parts.readers().addToTable(RowRef.ANSWERS, witness);
@@ -199,17 +214,8 @@ public final class Recovery implements HistoryCheck.Listener {
   }
 
   /** A client that a replaced leader did not answer has repeated its request at the next. */
-  private void doubtStrays(long shared, long through, long now) {
-    parts.loss().strayed(shared, through);
-    for (long after = shared; after < through; ) {
-      List<byte[]> next = parts.staging().store().records(after, Quota.page(1));
-      Action action = next.isEmpty() ? null : HistoryCodec.ACTION.decode(next.getFirst());
-      if (action == null || action.position().clock() > through) {
-        return;
-      }
-      mayHaveRun.accept(action, now);
-      after = action.position().clock();
-    }
+  private void doubtTail(long lastBatch, long now) {
+    parts.tail().doubt(lastBatch, action -> mayHaveRun.accept(action, now));
   }
 
   private void raise(HistoryLost found, long now) {

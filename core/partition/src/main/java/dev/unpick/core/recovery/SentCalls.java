@@ -2,7 +2,6 @@ package dev.unpick.core.recovery;
 
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
-import dev.unpick.core.partition.Namesakes;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Reruns;
 import dev.unpick.model.Position;
@@ -12,6 +11,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /** The caller's side of {@link CallRecovery}: what its history says that it has sent. */
@@ -39,7 +39,8 @@ public final class SentCalls {
             && (next == null || precedes(action.position(), call, next))) {
           found.add(
               deliveryOf(parts, action, asItStands(action.position(), call))
-                  .againIf(Reruns.include(parts, action.position())));
+                  .againIf(
+                      Reruns.include(parts, action.position()) || parts.tail().isInDoubt(reached)));
         }
       }
     }
@@ -67,18 +68,9 @@ public final class SentCalls {
   }
 
   public void serve(int callee, Frame.Callers callers) {
-    var lost = new ArrayList<Position>();
-    var namesakes = new ArrayList<Position>();
-    for (int index = 0; index < callers.callers().size(); index++) {
-      Position at = callers.callers().get(index);
-      Action caller = parts.history().live(at);
-      if (caller == null) {
-        lost.add(at);
-      } else if (Namesakes.isOne(parts.loss(), caller, callers.digests().get(index))) {
-        namesakes.add(at);
-      }
-    }
-    parts.post().send(callee, new Frame.LostCallers(callers.page(), lost, namesakes));
+    List<Position> lost =
+        callers.callers().stream().filter(at -> parts.history().live(at) == null).toList();
+    parts.post().send(callee, new Frame.LostCallers(callers.page(), lost));
   }
 
   /** A call that was sent live, as repairs have left it. One that they withdrew has no input. */

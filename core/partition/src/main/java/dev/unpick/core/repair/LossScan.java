@@ -4,7 +4,6 @@ import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Losses;
 import dev.unpick.core.link.Posting;
-import dev.unpick.core.partition.Namesakes;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.SentPostings;
 import dev.unpick.core.replay.Message;
@@ -77,6 +76,7 @@ final class LossScan {
     if (!rulings.losses().isEmpty()) {
       parts.loss().redoing(rulings.repair(), rulings.losses(), horizon);
       listEarlierLosses();
+      listNumbersInDoubt();
       HistoryLost all = rulings.losses().values().stream().reduce(HistoryLost::plus).orElseThrow();
       actions.set(Position.before(Math.max(horizon, all.afterClock())));
       postings.set(actions.get());
@@ -93,15 +93,27 @@ final class LossScan {
     for (Losses redone : parts.loss().redone().byRepair().values()) {
       HistoryLost earlier = redone.byPartition().get(parts.id());
       if (earlier != null && (latest == null || !latest.covers(earlier))) {
-        parts
-            .questions()
-            .add(
-                new Question.Key(rulings.repair(), Question.Kind.HISTORY_LOST, ""),
-                null,
-                "%s had an earlier loss, %s. What you say that receivers hold must cover that too"
-                    .formatted(parts.catalog().groupName(parts.id()), earlier.describe()));
+        list(
+            "had an earlier loss, %s. What you say that receivers hold must cover that too"
+                .formatted(earlier.describe()));
       }
     }
+  }
+
+  private void listNumbersInDoubt() {
+    HistoryLost own = rulings.losses().get(parts.id());
+    if (own != null) {
+      for (String numbers : parts.tail().numbersInDoubt(own.afterClock())) {
+        list(
+            "had just issued serial %s. If its leader was cut off then, lost work may have the same"
+                .formatted(numbers));
+      }
+    }
+  }
+
+  private void list(String note) {
+    var question = new Question.Key(rulings.repair(), Question.Kind.HISTORY_LOST, "");
+    parts.questions().add(question, null, parts.catalog().groupName(parts.id()) + " " + note);
   }
 
   Position lowMark() {
@@ -148,9 +160,7 @@ final class LossScan {
         && request.sender() instanceof ActionId(int sender, Position position)
         && position.isLive()
         && mayBeLost(sender, position)) {
-      messenger.send(
-          sender,
-          new Message.Sender(action.position(), position, false, Namesakes.digestOf(action)));
+      messenger.send(sender, new Message.Sender(action.position(), position, false));
     }
   }
 
@@ -172,16 +182,9 @@ final class LossScan {
   void receive(int from, Message.Sender message) {
     if (message.isLost()) {
       var orphan = new ActionId(parts.id(), message.position());
-      host.requestVerdict(
-          message.digest() == 0
-              ? Ruling.Verdict.orphaned(orphan, isEmptied(from))
-              : Namesakes.ask(orphan, new ActionId(from, message.sender())));
-      return;
-    }
-    Action sender = parts.history().live(message.sender());
-    if (sender == null || Namesakes.isOne(parts.loss(), sender, message.digest())) {
-      long digest = sender == null ? 0 : message.digest();
-      messenger.send(from, new Message.Sender(message.position(), message.sender(), true, digest));
+      host.requestVerdict(Ruling.Verdict.orphaned(orphan, isEmptied(from)));
+    } else if (parts.history().live(message.sender()) == null) {
+      messenger.send(from, new Message.Sender(message.position(), message.sender(), true));
     }
   }
 

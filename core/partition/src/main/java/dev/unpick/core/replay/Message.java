@@ -108,13 +108,8 @@ public sealed interface Message {
     }
   }
 
-  /**
-   * Asks whether the sender of the posting at the position is lost, or answers that it is.
-   *
-   * @param digest of the posting, or 0. An answer has it if a namesake of the sender is on record
-   */
-  record Sender(Position position, Position sender, boolean isLost, long digest)
-      implements AboutLoss {}
+  /** Asks whether the sender of the posting at the position is lost, or answers that it is. */
+  record Sender(Position position, Position sender, boolean isLost) implements AboutLoss {}
 
   /** Gives a partition a posting that it may have lost. */
   record Repost(Posting posting) implements AboutLoss {
@@ -144,7 +139,7 @@ public sealed interface Message {
       case Resend m -> out.number(5).number(m.index);
       case Ordered m -> OrderedCall.CODEC.writer().accept(out.number(6).number(m.callers), m.call);
       case Reminder m -> OrderedCall.CODEC.writer().accept(out.number(7), m.call);
-      case Sender m -> out.number(17).position(m.sender).flag(m.isLost).fixed(m.digest);
+      case Sender m -> out.number(8).position(m.sender).flag(m.isLost);
       case Repost m -> Posting.CODEC.writer().accept(out.number(9), m.posting);
       case Ask m -> out.number(2).row(m.row).mask(m.cells).position(m.point);
       case Answer m ->
@@ -187,8 +182,7 @@ public sealed interface Message {
         yield new Ordered(position, OrderedCall.CODEC.reader().apply(in), callers);
       }
       case 7 -> new Reminder(OrderedCall.CODEC.reader().apply(in));
-      case 8 -> new Sender(position, in.position(), in.flag(), 0); // Up to release 0.6.0.
-      case 17 -> new Sender(position, in.position(), in.flag(), in.fixed());
+      case 8 -> new Sender(position, in.position(), in.flag());
       case 9 -> new Repost(Posting.CODEC.reader().apply(in));
       default -> throw Decoder.unknown("repair message", tag);
     };

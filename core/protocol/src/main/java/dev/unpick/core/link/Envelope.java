@@ -122,16 +122,9 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
               .optional(f.lost(), HistoryLost.CODEC.writer());
       case Frame.Ping _ -> out.number(14);
       case Frame.Relayed f -> RelayMessage.write(out.number(30), f.message());
-      case Frame.Callers f ->
-          out.number(17)
-              .number(f.page())
-              .list(f.callers(), Encoder::position)
-              .list(f.digests(), Encoder::fixed);
+      case Frame.Callers f -> out.number(17).number(f.page()).list(f.callers(), Encoder::position);
       case Frame.LostCallers f ->
-          out.number(18)
-              .number(f.page())
-              .list(f.callers(), Encoder::position)
-              .list(f.namesakes(), Encoder::position);
+          out.number(18).number(f.page()).list(f.callers(), Encoder::position);
       case Frame.MissingCalls f -> out.number(11).number(f.afterClock());
       case Frame.FoundCalls f ->
           out.number(12)
@@ -177,11 +170,8 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
               in.number(), in.number(), in.list(Delivery.CODEC.reader()), in.number());
       case 13 -> new Frame.Recall(in.bytes());
       case 14 -> new Frame.Ping();
-      case 17 ->
-          new Frame.Callers(in.number(), in.list(Decoder::position), in.list(Decoder::fixed));
-      case 18 ->
-          new Frame.LostCallers(
-              in.number(), in.list(Decoder::position), in.list(Decoder::position));
+      case 17 -> new Frame.Callers(in.number(), in.list(Decoder::position));
+      case 18 -> new Frame.LostCallers(in.number(), in.list(Decoder::position));
       case 30 -> new Frame.Relayed(RelayMessage.read(in));
       case 31 -> new Frame.Review(in.bytes());
       default -> throw Decoder.unknown("frame", tag);

@@ -39,12 +39,10 @@ public sealed interface Frame {
 
   record Relayed(RelayMessage message) implements Frame {}
 
-  /** Asks which of some actions the receiver has lost. Each has a digest of a call that it made. */
-  record Callers(long page, List<Position> callers, List<Long> digests) implements Frame {}
+  /** Asks which of some actions the receiver has lost. */
+  record Callers(long page, List<Position> callers) implements Frame {}
 
-  /** The namesakes are on record, but have not made that call. */
-  record LostCallers(long page, List<Position> callers, List<Position> namesakes)
-      implements Frame {}
+  record LostCallers(long page, List<Position> callers) implements Frame {}
 
   /** Asks for the calls again that the receiver's actions after a clock value made, and it lost. */
   record MissingCalls(long afterClock) implements Frame {}

@@ -146,9 +146,9 @@ public final class LeaderTerms {
     return new HistoryLost(shared, lost.untilClock(), lost.startedEmpty(), lost.predatesCopies());
   }
 
-  /** Up to which clock value a leader may have gone on alone, beside a stamp's. Or else 0. */
-  public long strayedThrough(Stamp stamp) {
-    return ended.get(stamp.tenure()) == null ? partingBefore(stamp).issued.clock : 0;
+  /** Up to which batch a leader may have gone on alone, beside a stamp's. Or else 0. */
+  public long lastStrayBatch(Stamp stamp) {
+    return ended.get(stamp.tenure()) == null ? partingBefore(stamp).batch : 0;
   }
 
   private End partingBefore(Stamp stamp) {

@@ -25,6 +25,9 @@ public final class Clock {
   /** Over a long time, a partition takes at least this for an action. */
   private static final long MICROS_PER_ACTION = 10;
 
+  /** So many terms in a row give different values to their actions. See {@link #tick}. */
+  public static final int TERMS_APART = 16;
+
   private final Staging staging;
   private final Register<Long> ceiling;
 
@@ -35,6 +38,9 @@ public final class Clock {
   private final long sharedAtOpening;
   private long value;
 
+  /** The highest ceiling that this leader knows to be committed. */
+  private long safe;
+
   private record Raise(long batch, long ceiling) {}
 
   public Clock(Staging staging) {
@@ -44,7 +50,7 @@ public final class Clock {
     committedCeiling =
         staging.register(Spaces.META, Tables.Meta.COMMITTED_CEILING, Codec.NUMBER, 0L);
     sharedAtOpening = committedCeiling.get() == 0 ? value : committedCeiling.get();
-    uncommitted.add(new Raise(0, Math.max(1, value)));
+    safe = Math.max(1, value);
   }
 
   /**
@@ -99,10 +105,25 @@ public final class Clock {
     return value;
   }
 
-  /** The value for a new action. */
+  /**
+   * The value for a new action. Up to its committed ceiling a leader is alone, and uses even
+   * values. Past that it may have been replaced, so it uses odd ones that only its term has.
+   */
   public long tick(long now) {
-    value = Math.max(value + 1, now);
+    long next = Math.max(value + 1, now);
+    value = next + (next & 1);
+    if (value > safe()) {
+      long own = 2 * Staging.termOf(staging.openBatch()) + 1;
+      value = next + Math.floorMod(own - next, 2 * TERMS_APART);
+    }
     return value;
+  }
+
+  private long safe() {
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().batch <= staging.committedBatch()) {
+      safe = uncommitted.remove().ceiling;
+    }
+    return safe;
   }
 
   /** Raises the ceiling if it must be, or if that is due and free. Call it before each seal. */
@@ -112,10 +133,8 @@ public final class Clock {
       ceiling.set(Math.max(value + HEADROOM_MICROS, now + LEASE_MICROS));
       uncommitted.add(new Raise(staging.openBatch(), ceiling.get()));
     }
-    while (staging.hasChanges()
-        && !uncommitted.isEmpty()
-        && uncommitted.getFirst().batch <= staging.committedBatch()) {
-      committedCeiling.set(uncommitted.remove().ceiling);
+    if (staging.hasChanges() && safe() != committedCeiling.get()) {
+      committedCeiling.set(safe);
     }
   }
 }
