@@ -14,6 +14,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import dev.unpick.model.history.Write;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,15 @@ final class DraftSource implements Source {
 
   /** For a run that is thrown away, and so takes no serial number. */
   DraftSource forThrowaway() {
-    var other = new DraftSource(view, lineage, SerialGrant.Kind.PEEKED, serials);
+    return forThrowaway(List.of());
+  }
+
+  /** The same, for a run that is to get the numbers of an earlier one. */
+  DraftSource forThrowaway(List<Run.Serial> issued) {
+    var grants = new ArrayList<SerialGrant>();
+    issued.forEach(serial -> grants.add(new SerialGrant(serial, SerialGrant.Kind.PEEKED)));
+    grants.addAll(serials);
+    var other = new DraftSource(view, lineage, SerialGrant.Kind.PEEKED, grants);
     other.remotes = remotes();
     return other;
   }

@@ -57,6 +57,7 @@ final class KeptRun {
 
   private final ReplayContext replayContext;
   private final UnaryOperator<Source> present;
+  private final List<Run.Serial> issued;
   private final Run recorded;
   private final Trial asRecorded;
   private final Map<Trial, Run> tried = new LinkedHashMap<>();
@@ -72,10 +73,12 @@ final class KeptRun {
   private Reads chosen = Reads.NONE;
 
   KeptRun(ReplayContext replayContext) {
-    this(replayContext, UnaryOperator.identity());
+    this(replayContext, UnaryOperator.identity(), List.of());
   }
 
-  private KeptRun(ReplayContext replayContext, UnaryOperator<Source> present) {
+  private KeptRun(
+      ReplayContext replayContext, UnaryOperator<Source> present, List<Run.Serial> issued) {
+    this.issued = issued;
     this.replayContext = replayContext;
     this.present = present;
     recorded = replayContext.action.run();
@@ -249,7 +252,8 @@ final class KeptRun {
       return null;
     }
     SeenValues rightThen = valuesOf(published.run());
-    var earlier = new KeptRun(replayContext, now -> rightThen.over(now, Set.of()));
+    var earlier =
+        new KeptRun(replayContext, now -> rightThen.over(now, Set.of()), published.run().serials());
     if (doubt.cause() == Doubt.Cause.NOW_REJECTED || doubt.cause() == Doubt.Cause.NOW_THROWS) {
       earlier.approach(Objects.requireNonNull(published.offered()));
     } else if (doubt.cause() == Doubt.Cause.CITED_READ_CHANGED
@@ -301,7 +305,8 @@ final class KeptRun {
   private Run run(Trial trial) {
     return trial.equals(asRecorded)
         ? recorded
-        : tried.computeIfAbsent(trial, _ -> execute(trial, replayContext.source.forThrowaway()));
+        : tried.computeIfAbsent(
+            trial, _ -> execute(trial, replayContext.source.forThrowaway(issued)));
   }
 
   private Run execute(Trial trial, DraftSource now) {
