@@ -62,3 +62,18 @@ A resumed coordinator takes orders before any partition has reported, so a new p
 
 - If a partition reported that number as withheld, the plan was approved in its place, and published though nobody had applied it. Now only a plan that both histories share is.
 - Otherwise the lost repair's claims were granted on the plan, which has no limit yet. Now they wait until it is applied or discarded.
+
+## A number that publishes twice
+
+In seed 803864251363 the coordinator went back into the middle of repair 2. That repair then carried the redo, and changed an effect which it had listed before. The old listing was dropped for a new one, so its status fell to `pending`.
+
+| Option | |
+|---|---|
+| Never let a number publish twice: a redo always gets its own | Argued. It leaves the plan that is applied again, and the new plan that takes a lost number. The coordinator cannot know of either in time |
+| Close no listing while its repair is open | Argued. One may have closed before the loss |
+| **A listing is one change** | Chosen. One that has not been acted on is carried over with its status. One that has ended stays, and the second change is listed below it |
+
+The same seed then showed a worse fault. The lost stretch had a whole leader in it, so nothing said which repairs the two histories shared, and repair 2 was not counted as ended. It put its revocation in force again, over a lost reinstatement
+that had unblocked the agent. That agent's later actions were revoked and never undone. The merged log has the proof, with the repair's time of creation: a pending state that has come into force. Such a repair now counts as ended.
+
+`why` stopped at "the earlier steps have expired" in seed 500042984146. A redo revises only what was lost, so the caller had only its first revision. The walk now goes on in the repairs that the redo has done again or finished.

@@ -359,3 +359,10 @@ All its tests now read the committed books, and none counts runs. That one deman
 |---|---|
 | `aPersonIsAskedIfThatLeaderHasUsedALostCallersPosition`, `anActionThatOnlyLiesBetweenTwoLossesIsNoNamesake` | No two leaders share a position. `alsoIfBothRanAnActionInTheSameMicrosecond` plays the same, and wants both ledgers right with nobody asked |
 | `DoubtPassesOnTest.norDoesAPostingThatBothItsEndsHaveLost` | Its sale ended the survivor's log, which looks like a replaced leader's. It still pays once, but the question is about the posting. A second case, with an election after the sale, has the old assertions |
+
+## A repair that publishes twice
+
+| Test | What changed | Why |
+|---|---|---|
+| `StatusesOnlyMoveForward` | It follows each line of a listing, since an effect that a repair changes again after a loss now has a second one | No line may fall or vanish, as before |
+| `CompensationTest.aRepairThatPublishesAgain…` | It demands that the first line stays `undone` | It had demanded the fall to `pending` |

@@ -103,6 +103,24 @@ final class LostEndsTest {
     assertBothHold("a1b");
   }
 
+  /** Nothing else says which repairs the two histories share, if a whole leader is lost. */
+  @Test
+  void oneWhoseEndIsInTheLogIsNotPutInForceAgain() {
+    RepairView repair = unpick.startRevoking("bot");
+    unpick.cluster().timeline().runUntil(() -> !shop.sold().contains("1"), Duration.ofSeconds(9));
+    Group.Point point = shop.coordinator.point();
+    shop.coordinator.stop(0);
+    shop.coordinator.start();
+    unpick.advance(Duration.ofSeconds(1));
+    assertThat(isDone(unpick, repair)).isTrue();
+    unpick.reinstate("bot");
+
+    loseWhen(unpick, () -> true, point);
+
+    assertThat(inForce("bot")).isEmpty();
+    assertBothHold("a1b");
+  }
+
   @Test
   void andARevocationThatHadNothingToUndo() {
     Group.Point point = shop.coordinator.point();

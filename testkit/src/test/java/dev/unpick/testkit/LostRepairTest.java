@@ -25,6 +25,7 @@ import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.QuestionItem;
+import dev.unpick.model.view.Why;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
@@ -38,6 +39,8 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resume or a restore takes a partition back to before the end of a repair. */
 final class LostRepairTest {
@@ -78,6 +81,27 @@ final class LostRepairTest {
 
     assertThat(inspector.why(call, repair).ruling())
         .isEqualTo("The earlier steps were lost in a resume or a restore.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whyLeadsFromARedoIntoWhatTheCallerHadKept(boolean losesTheOrderToo) {
+    Group.Point point = shop.ledger.point();
+    Group.Point orders = shop.coordinator.point();
+    unpick.revoke("bot");
+    if (losesTheOrderToo) {
+      shop.ledger.stop(0);
+      resume(shop.coordinator, orders);
+    }
+    resume(shop.ledger, point);
+    var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
+    ActionId posting =
+        new ActionId(2, new Archive(shop.ledger.store()).actions(0, 9).get(1).position());
+
+    Why why = inspector.why(posting, null);
+
+    assertThat(why.steps().getLast().affected().action().principal()).isEqualTo("bot");
+    assertThat(why.ruling()).contains(losesTheOrderToo ? "lost this repair" : " revoked bot: ");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Batch;
@@ -36,10 +37,11 @@ final class StatusesOnlyMoveForward implements Checker {
     Outbox outbox = Outbox.reading(cluster.group(partition).store(), cluster.catalog(), partition);
     var now = new HashMap<List<Object>, EffectView>();
     for (RepairView repair : repairs.views()) {
-      outbox
-          .views()
-          .listed(repair.id(), null, Integer.MAX_VALUE)
-          .forEach(view -> now.put(List.of(repair.id(), view.id()), view));
+      // An effect that a repair changes again after a loss is listed again, behind the first.
+      var rows = new HashMap<EffectId, Integer>();
+      for (EffectView view : outbox.views().listed(repair.id(), null, Integer.MAX_VALUE)) {
+        now.put(List.of(repair.id(), view.id(), rows.merge(view.id(), 1, Integer::sum)), view);
+      }
     }
     Objects.requireNonNullElse(listed.put(partition, now), Map.<List<Object>, EffectView>of())
         .forEach((key, before) -> check(before, now.get(key)));

@@ -148,8 +148,11 @@ public sealed interface Query extends Command {
 
   /**
    * Follows a path towards a ruling while it stays in the partition. Answered with a {@link Trail}.
+   *
+   * @param redone the repairs that it has done again, whose revisions explain its own. Null takes
+   *     only one step, in the repair itself
    */
-  record Trace(Repair repair, Clue clue) implements Query {}
+  record Trace(Repair repair, @Nullable List<Long> redone, Clue clue) implements Query {}
 
   /**
    * Those of some actions that are postings or calls. Answered with {@link Callers}.

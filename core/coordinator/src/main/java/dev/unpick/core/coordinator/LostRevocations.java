@@ -39,6 +39,7 @@ final class LostRevocations {
    * @param overruled those that stay stricter than another side has had them published
    * @param finished the repairs that had begun to publish there, and now count as done
    * @param patched whether a patch, or the end of one, is new here
+   * @param finished the repairs that had ended or begun to publish there, and now count as done
    */
   record Merge(
       List<PrincipalState> changed,
@@ -106,6 +107,7 @@ final class LostRevocations {
       Map<String, PrincipalState> beforeOtherSide = new TreeMap<>();
       Map<String, @Nullable Cut> cutShort = new TreeMap<>();
       var patchings = new LinkedHashSet<RevocationLog.Patching>();
+      var finished = new LinkedHashSet<Cut>();
       for (Step step : steps) {
         patchings.addAll(step.change.patchings());
         if (!knows(step.change.hash())) {
@@ -116,9 +118,12 @@ final class LostRevocations {
             if (!knows(step.change.lineage())) {
               beforeOtherSide.putIfAbsent(name, own);
             }
+            PrincipalState before = step.before.of(name);
+            if (before.pending() != null && lost.inForce().equals(before.pending().inForce())) {
+              finished.add(requireNonNull(Cut.of(before)));
+            }
             PrincipalState next = settled(lost);
-            states.put(
-                name, own.equals(settled(step.before.of(name))) ? next : stricter(own, next));
+            states.put(name, own.equals(settled(before)) ? next : stricter(own, next));
             cutShort.put(name, next.equals(lost) ? null : Cut.of(lost));
           }
         }
@@ -140,7 +145,6 @@ final class LostRevocations {
         log.replaceAll(version, List.copyOf(states.values()), patchings);
       }
       merged.put(digest, 0L);
-      var finished = new LinkedHashSet<Cut>();
       states.keySet().stream().map(cutShort::get).filter(Objects::nonNull).forEach(finished::add);
       patchings.forEach(it -> finished.add(new Cut(it.repair(), it.createdMicros())));
       return new Merge(List.copyOf(states.values()), overruled, finished, !patchings.isEmpty());

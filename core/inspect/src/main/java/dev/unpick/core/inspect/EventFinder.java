@@ -3,7 +3,6 @@ package dev.unpick.core.inspect;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
-import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
@@ -86,13 +85,13 @@ public final class EventFinder {
   private long lookAtRepairs() {
     watchThoseThatWaitAgain();
     for (long id : List.copyOf(watched.keySet())) {
-      repairs(id + 1, 1).forEach(this::lookAt);
+      partitions.repairs(id + 1, 1).forEach(this::lookAt);
     }
     long last = webhook.cursor().lastRepair();
-    long newest = repairs(Long.MAX_VALUE, 1).stream().mapToLong(RepairView::id).sum();
+    long newest = partitions.repairs(Long.MAX_VALUE, 1).stream().mapToLong(RepairView::id).sum();
     int count = watched.size() < MAX_WATCHED ? Math.clamp(newest - last, 0, REPAIRS_PER_LOOK) : 0;
     if (count > 0) {
-      repairs(last + count + 1, count).reversed().forEach(this::lookAt);
+      partitions.repairs(last + count + 1, count).reversed().forEach(this::lookAt);
     }
     return last + count;
   }
@@ -106,12 +105,6 @@ public final class EventFinder {
         .filter(
             it -> it.waitsFor() == Backlogs.Wait.LIMIT && it.id() <= webhook.cursor().lastRepair())
         .forEach(it -> watched.putIfAbsent(it.id(), List.of("raised")));
-  }
-
-  private List<RepairView> repairs(long before, int limit) {
-    return partitions
-        .ask(Catalog.COORDINATOR, new Control.ListRepairs(before, limit), Reply.Repairs.class)
-        .repairs();
   }
 
   private void lookAt(RepairView repair) {

@@ -85,6 +85,11 @@ final class Partitions {
     return ask(Catalog.COORDINATOR, new Control.Show(id), Reply.Repairs.class).repairs().getFirst();
   }
 
+  List<RepairView> repairs(long before, int limit) {
+    return ask(Catalog.COORDINATOR, new Control.ListRepairs(before, limit), Reply.Repairs.class)
+        .repairs();
+  }
+
   Page<Reply.Verdicts.Given> verdicts(long repair, @Nullable ActionId action, Paging paging) {
     Reply.Verdicts page =
         ask(

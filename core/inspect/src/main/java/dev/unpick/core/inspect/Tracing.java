@@ -12,7 +12,9 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.Why;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +26,11 @@ final class Tracing {
   /** Finding one step can take several queries, behind a counter with many sound adds. */
   private static final int MOST_QUERIES = 400;
 
+  private static final int LOST_NEARBY = 500;
+
   private final Partitions partitions;
   private final List<Why.Step> steps = new ArrayList<>();
+  private final Map<Long, List<Long>> redone = new HashMap<>();
   private @Nullable RepairView repair;
 
   Tracing(Partitions partitions, @Nullable Long repair) {
@@ -39,7 +44,11 @@ final class Tracing {
     for (int queries = 0; queries < MOST_QUERIES && steps.size() < MOST_STEPS; queries++) {
       Query.Repair name =
           repair == null ? Query.Repair.LATEST : new Query.Repair(repair.id(), true);
-      var ask = new Leaders.Ask(clue.partition(), new Query.Trace(name, clue));
+      List<Long> earlier =
+          steps.isEmpty() || repair == null
+              ? null
+              : redone.computeIfAbsent(repair.id(), _ -> redoneBy(Objects.requireNonNull(repair)));
+      var ask = new Leaders.Ask(clue.partition(), new Query.Trace(name, earlier, clue));
       Query.Trail trail = gathering.askAll(List.of(ask), Query.Trail.class).getFirst();
       if (trail == null) {
         return gathering.wholeOrThrow(end("The path leads into a partition that is silent.", null));
@@ -64,6 +73,27 @@ final class Tracing {
       throw new Refusal(Problem.NOT_FOUND, "No repair has changed any recent write of " + subject);
     }
     return end("The path goes further back.", steps.getLast().affected().action().id());
+  }
+
+  /** A redo also finishes the repairs whose ends the coordinator has lost, and cannot list them. */
+  private List<Long> redoneBy(RepairView view) {
+    boolean redoes =
+        view.redone() != null
+            || has(view, "redo")
+            || view.partitions().stream().anyMatch(share -> share.uncounted() != null);
+    if (!redoes) {
+      return List.of();
+    }
+    Stream<Long> lost =
+        partitions.repairs(view.id() + LOST_NEARBY, 2 * LOST_NEARBY).stream()
+            .filter(it -> has(it, "lost"))
+            .filter(it -> view.doneMicros() == 0 || it.createdMicros() <= view.doneMicros())
+            .map(RepairView::id);
+    return Stream.concat(lost, Stream.ofNullable(view.redone()).flatMap(List::stream)).toList();
+  }
+
+  private static boolean has(RepairView view, String command) {
+    return view.orders().stream().anyMatch(order -> order.command().equals(command));
   }
 
   /**

@@ -35,6 +35,7 @@ record Changes(
     listings.replaced(entry, Status.RE_EXECUTED);
     entry.key = action.key();
     entry.wanted = after;
+    boolean isNewEpoch = entry.epoch != epoch;
     entry.epoch = epoch;
     entry.holder = 0;
     if (!Permits.hasBegun(entry)) {
@@ -51,7 +52,7 @@ record Changes(
     if (asksAnew && entry.words.question() == null) {
       entry.words.ask(Cause.ASKED_BEFORE);
     }
-    listings.openLast(entry, repair, subject);
+    listings.openLast(entry, repair, isNewEpoch, subject);
     derivedEntries.reopen(entry, repair, clock.read(now));
     reconciler.reconcile(entry, clock.read(now));
   }

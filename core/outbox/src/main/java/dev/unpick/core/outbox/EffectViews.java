@@ -5,9 +5,9 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Status;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,24 +31,27 @@ public final class EffectViews {
   }
 
   /**
-   * A page of the effects that a repair has published, in the order of their actions.
+   * A page of the effects that a repair has published, in the order of their actions. One that it
+   * has changed twice, across a loss, is there twice, and counts once towards the limit.
    *
    * @param after the last effect of the page before; null to start. A short page is the last
    */
   public List<EffectView> listed(long repair, @Nullable EffectId after, int limit) {
-    var views = new ArrayList<EffectView>();
-    for (Entry entry : store.answeredAndExpired(repair, after, limit)) {
-      views.add(questions.view(entry, Objects.requireNonNull(entry.listing(repair))));
-    }
+    var entries = new ArrayList<>(store.answeredAndExpired(repair, after, limit));
     // Entries expire oldest first, so those that are gone are skipped in one step.
     EffectId start = store.firstRetained();
     boolean resumes =
         after != null && start.action().position().isBefore(after.action().position());
-    for (EffectId id : listings.page(repair, resumes ? after : start, limit - views.size())) {
-      Entry entry = store.get(id);
-      views.add(questions.view(entry, Objects.requireNonNull(entry.listing(repair))));
+    for (EffectId id : listings.page(repair, resumes ? after : start, limit - entries.size())) {
+      entries.add(store.get(id));
     }
-    return views;
+    return entries.stream()
+        .flatMap(
+            entry ->
+                entry.listings.stream()
+                    .filter(it -> it.repair() == repair)
+                    .map(it -> questions.view(entry, it)))
+        .toList();
   }
 
   /** How many of a repair's {@link #listedOrCaused} effects have each status, by kind. */
@@ -70,9 +73,10 @@ public final class EffectViews {
         caused.page(repair, after, limit).stream()
             .map(store::get)
             .map(it -> questions.view(it, Entry.Listing.pending(repair, it.subject(), it.wanted)));
+    var ids = new HashSet<EffectId>();
     return Stream.concat(listed(repair, after, limit).stream(), waiting)
         .sorted(Comparator.comparing(EffectView::id, OutboxStore.ORDER))
-        .limit(limit)
+        .takeWhile(it -> !ids.add(it.id()) || ids.size() <= limit)
         .toList();
   }
 

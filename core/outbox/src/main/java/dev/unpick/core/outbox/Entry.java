@@ -387,8 +387,9 @@ final class Entry {
     }
   }
 
+  /** A repair's last. It has several only after a loss. */
   @Nullable Listing listing(long repair) {
-    for (Listing listing : listings) {
+    for (Listing listing : listings.reversed()) {
       if (listing.repair() == repair) {
         return listing;
       }
@@ -398,7 +399,8 @@ final class Entry {
 
   /** A repair's listing and all later ones. */
   List<Listing> listingsFrom(long repair) {
-    return listings.stream().dropWhile(it -> it.repair() != repair).toList();
+    Listing own = listing(repair);
+    return own == null ? List.of() : listings.subList(listings.lastIndexOf(own), listings.size());
   }
 
   /** Whether a listing is of one of some repairs, and nothing has left or moved for it. */

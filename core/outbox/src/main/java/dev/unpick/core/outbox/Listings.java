@@ -79,19 +79,28 @@ final class Listings {
   }
 
   /**
-   * Lists a repair's change, which is the entry's latest. A repair that a loss has cut short, and
-   * that a redo has taken back, publishes a second time: what it had listed then no longer holds.
+   * Lists a repair's change, which is the entry's latest. After a loss a repair can publish a
+   * second time. A listing that it has not acted on is carried over. Any other stays as it ended,
+   * and the new change gets its own.
    */
-  void openLast(Entry entry, long repair, Run.Effect subject) {
+  void openLast(Entry entry, long repair, boolean isNewEpoch, Run.Effect subject) {
     Entry.Listing earlier = entry.listing(repair);
-    if (earlier != null
-        && earlier.takenBack() == null
-        && !earlier.equals(entry.listings.getLast())) {
-      entry.listingsServed -= entry.listings.indexOf(earlier) < entry.listingsServed ? 1 : 0;
-      entry.listings = entry.listings.stream().filter(it -> it.repair() != repair).toList();
-      count(earlier, -1);
+    if (earlier == null) {
+      open(entry, repair, subject);
+      return;
     }
-    open(entry, repair, subject);
+    int index = entry.listings.lastIndexOf(earlier);
+    if (index + 1 < entry.listings.size() || (!earlier.isOpen() && isNewEpoch)) {
+      var all = new ArrayList<>(entry.listings);
+      var next = Entry.Listing.pending(repair, subject, entry.wanted);
+      if (earlier.isOpen() && earlier.takenBack() == null) {
+        entry.listingsServed -= index < entry.listingsServed ? 1 : 0;
+        count(all.remove(index), -1);
+        next = next.with(earlier.status());
+      }
+      entry.listings = Entry.plus(all, next);
+      count(next, 1);
+    }
   }
 
   /**
@@ -101,7 +110,7 @@ final class Listings {
    */
   boolean dropIfChangedBack(Entry entry, Rounds.Round round) {
     Entry.Listing own = entry.listing(round.repair);
-    int dropped = own == null ? -1 : entry.listings.indexOf(own) - 1;
+    int dropped = own == null ? -1 : entry.listings.lastIndexOf(own) - 1;
     if (dropped < 0 || !entry.isUnsent(dropped, round.withheld)) {
       return false;
     }

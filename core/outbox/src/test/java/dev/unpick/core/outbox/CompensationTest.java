@@ -58,15 +58,37 @@ class CompensationTest {
 
     rig.repair = 1;
     rig.revise(id, null, 3);
-    assertThat(rig.view(id).status()).isEqualTo(Status.PENDING);
+    assertThat(rig.outbox.views().listed(1, null, 1))
+        .extracting(EffectView::status)
+        .containsExactly(Status.UNDONE, Status.PENDING);
     rig.repair = 3;
     rig.finish();
     rig.answer(rig.next(), DONE);
 
-    rig.repair = 1;
-    assertThat(rig.view(id).status()).isEqualTo(Status.COMPENSATED);
+    assertThat(rig.outbox.views().listedOrCaused(1, null, 1))
+        .extracting(EffectView::status)
+        .containsExactly(Status.UNDONE, Status.COMPENSATED);
+    assertThat(rig.outbox.views().counts(1).values())
+        .containsExactly(Map.of(Status.UNDONE, 1L, Status.COMPENSATED, 1L));
     rig.repair = 2;
     assertThat(rig.view(id).status()).isEqualTo(redone.status());
+  }
+
+  @Test
+  void oneThatStillAwaitedADecisionDoesNotGoBackToPending() {
+    EffectId id = rig.delivered(effect(LABEL, "p1", "far"));
+    rig.repair(id, null);
+    rig.answer(rig.next(), Outcome.refused("Too early"));
+    rig.repair = 2;
+    rig.revise(id, effect(LABEL, "p1", "near"));
+    rig.repair = 1;
+    assertThat(rig.view(id).status()).isEqualTo(Status.AWAITING_DECISION);
+
+    rig.revise(id, null, 3);
+
+    assertThat(rig.outbox.views().listed(1, null, 9))
+        .extracting(EffectView::status)
+        .containsExactly(Status.AWAITING_DECISION);
   }
 
   @Test

@@ -143,15 +143,18 @@ final class Affected {
     EffectId after = cursor == null ? null : EffectId.parse(cursor);
     List<EffectView> page = evidence.outbox.views().listedOrCaused(repair, after, OUTSIDE_AT_ONCE);
     var items = new ArrayList<OutsideEffect>();
+    EffectId last = null;
     for (EffectView view : page) {
+      boolean isFull = items.size() >= query.paging().limit() || evidence.budget.isSpent();
+      if (isFull && last != null && !view.id().equals(last)) {
+        return new Query.Outside(items, last.toString());
+      }
       if (matches(query.filter(), view.kind(), view.status())) {
         items.add(evidence.show(view));
       }
-      if (items.size() == query.paging().limit() || evidence.budget.isSpent()) {
-        return new Query.Outside(items, view.id().toString());
-      }
+      last = view.id();
     }
-    if (page.size() == OUTSIDE_AT_ONCE) {
+    if (page.size() >= OUTSIDE_AT_ONCE || items.size() >= query.paging().limit()) {
       return new Query.Outside(items, page.getLast().id().toString());
     }
     if (!query.repair().drafts()) {

@@ -59,7 +59,8 @@ public final class Queries {
       case Query.Locate locate -> evidence.words.database().locate(locate.cell());
       case Query.ShowTime _ -> new Query.Time(parts.clock().read());
       case Query.FindWriters find -> new Writers(evidence).find(find);
-      case Query.Trace trace -> new Trails(evidence, trace.repair()).follow(trace.clue());
+      case Query.Trace trace ->
+          new Trails(evidence, trace.repair(), trace.redone()).follow(trace.clue());
       case Query.ListRows list -> new Provenance(evidence).rows(list);
       case Query.ReadChanges read ->
           new Query.ChangesUnder(

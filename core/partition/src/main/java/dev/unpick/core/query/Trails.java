@@ -15,7 +15,9 @@ import dev.unpick.model.view.AffectedAction;
 import dev.unpick.model.view.Change;
 import dev.unpick.model.view.Why;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Follows each revision's trigger back towards a ruling, for as long as the path stays here. */
@@ -26,9 +28,11 @@ final class Trails {
   private final Evidence evidence;
   private final int partition;
   private final List<Why.Step> steps = new ArrayList<>();
-  private Query.Repair repair;
+  private final Query.Repair repair;
+  private final @Nullable List<Long> redone;
 
-  Trails(Evidence evidence, Query.Repair repair) {
+  Trails(Evidence evidence, Query.Repair repair, @Nullable List<Long> redone) {
+    this.redone = redone;
     this.evidence = evidence;
     this.repair = repair;
     partition = evidence.parts.id();
@@ -42,7 +46,7 @@ final class Trails {
           row == null
               ? clue.position()
               : evidence.previousWriter(row, clue.mask(), clue.position());
-      Touch touch = at == null ? null : evidence.touch(repair, at);
+      Touch touch = at == null ? null : touch(at);
       evidence.budget.spend(1);
       if (at != null && row != null && (touch == null || !explains(touch, row, clue.mask()))) {
         clue = new Query.Clue(partition, at, row, clue.mask());
@@ -52,13 +56,29 @@ final class Trails {
         boolean lost = clue.position().clock() <= evidence.parts.loss().time().through();
         return new Query.Trail(steps, repair.id(), null, false, lost, null);
       }
-      repair = new Query.Repair(touch.revision().repair(), repair.drafts());
+      long by = touch.revision().repair();
       clue = step(touch, pathTo(clue, touch));
       if (clue == null) {
-        return new Query.Trail(steps, repair.id(), null, true, false, answered(touch));
+        return new Query.Trail(steps, by, null, true, false, answered(touch));
+      }
+      if (by != repair.id() || redone == null) {
+        return new Query.Trail(steps, by, clue, false, false, null);
       }
     }
     return new Query.Trail(steps, repair.id(), clue, false, false, null);
+  }
+
+  /** A redo revises only what was lost, so the cause may have kept its first revision. */
+  private @Nullable Touch touch(Position at) {
+    Touch own = evidence.touch(repair, at);
+    if (own != null || redone == null) {
+      return own;
+    }
+    return redone.stream()
+        .map(id -> evidence.touch(new Query.Repair(id, false), at))
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingInt(Touch::index))
+        .orElse(null);
   }
 
   private Query.@Nullable Answered answered(Touch touch) {
