@@ -36,6 +36,7 @@ public final class Inbox {
    * @param abridged the slots that have digests, or null in an entry of format 1
    * @param oldTuple where the row was stored. Empty in an entry of an earlier format
    * @param sharesKey the row that had its key may have yet to leave
+   * @param path an update's search path, if that is known
    */
   record Entry(
       String place,
@@ -51,6 +52,7 @@ public final class Inbox {
       String newTuple,
       boolean sharesKey,
       boolean byTrigger,
+      @Nullable String path,
       Texts texts) {}
 
   /** An image is empty if there is none. Unless they are readable, neither is to be used. */
@@ -88,13 +90,17 @@ public final class Inbox {
         """
         select %s, ctid, size, xid::text::bigint, (extract(epoch from boot) * 1e6)::bigint,
           (extract(epoch from max(at) over whole) * 1e6)::bigint, (extract(epoch from began) * 1e6)::bigint,
-          rel::oid, %s, %s, abridged, old_tuple, new_tuple, shares_key, by_trigger
+          rel::oid, %s, %s, abridged, old_tuple, new_tuple, shares_key, by_trigger, %s
         from unpick.inbox, lateral (select coalesce(octet_length(old), 0)::bigint + octet_length(new)
           + coalesce(octet_length(statement), 0) + coalesce(octet_length(receipts), 0)) sized (size)
         where xid >= ?::xid8 window era as (partition by boot), whole as (partition by boot, xid)
         order by boot is not null, max(age(xmin)) over era desc, min(at) over era, max(turn) over whole, inbox.xid, turn, at
         """
-            .formatted(texts(small, small), legible.formatted("role"), legible.formatted(LABEL)),
+            .formatted(
+                texts(small, small),
+                legible.formatted("role"),
+                legible.formatted(LABEL),
+                legible.formatted("path")),
         row -> taker.take(entry(row)),
         floor);
   }
@@ -135,6 +141,7 @@ public final class Inbox {
         text(row, 17),
         row.getBoolean(18),
         row.getBoolean(19),
+        row.getString(20),
         size <= PAGED_BYTES ? Texts.of(row) : fetch(place, size));
   }
 

@@ -185,10 +185,11 @@ public final class InboxReader {
     if (before == null || after == null) {
       early.take(new Edit(layout, before, after, Intent.NONE), entry);
     } else if (layout.hasKey() && layout.nameOf(before).equals(layout.nameOf(after))) {
-      if (statement == null || !statement.is(said, layout)) {
+      if (statement == null || !statement.is(said, entry.path(), layout)) {
         statement =
             new Statement(
                 said,
+                entry.path(),
                 layout,
                 name -> viewsOf(layout).contains(name),
                 layouts.circularKeysOf(layout));
@@ -210,7 +211,9 @@ public final class InboxReader {
       found =
           sql.texts(
               """
-              select unnest(array['', unpick.legible(nspname) || '.']) || unpick.legible(relname)
+              select unnest(array['', unpick.legible(nspname) || '.',
+                case when relpersistence = 't' then 'pg_temp.' when nspname in (select rolname from pg_roles) then '$user.' else '' end])
+                || unpick.legible(relname)
               from pg_class c join pg_namespace n on n.oid = relnamespace, cast(? as oid) rel
               where c.oid = any (array(select unpick.ways_to(rel) except select rel except select relid from pg_partition_ancestors(rel)))
               """,
@@ -237,7 +240,7 @@ public final class InboxReader {
       chars += SENT_WEIGHT * Math.min(edit.chars(), Sending.MOST_CHARS);
     }
     edits.add(edit);
-    for (Reference parent : layouts.parentsOf(edit, micros)) {
+    for (Reference parent : layouts.parentsOf(edit, beganMicros, micros)) {
       parentCells += parents.add(parent.spelled()) ? parent.table().columns().size() + 1 : 0;
     }
   }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,19 @@ public record Layout(
       List<Integer> key,
       List<Parent> parents,
       boolean reacts,
-      @Nullable TableRules rules) {}
+      @Nullable TableRules rules,
+      @Nullable List<Ancestor> ancestors) {}
+
+  /**
+   * A table of which it is a partition.
+   *
+   * @param slots its own, by that table's
+   */
+  public record Ancestor(String name, Map<Integer, Integer> slots) {
+    List<Integer> own(List<Integer> theirs) {
+      return theirs.stream().map(slot -> slots.getOrDefault(slot, -1)).toList();
+    }
+  }
 
   /**
    * See {@link CellChange} for the scale. Only the database needs a type's attributes and modifier.
@@ -73,9 +86,13 @@ public record Layout(
    *
    * @param sought if its values need not spell that key: the other table's slots that they equal,
    *     in their order
+   * @param partitioned true if it stands for a key to each partition of that table
    */
   public record Parent(
-      @Nullable String name, List<Integer> slots, @Nullable List<Integer> sought) {}
+      @Nullable String name,
+      List<Integer> slots,
+      @Nullable List<Integer> sought,
+      @Nullable Boolean partitioned) {}
 
   /** A column's scale at first, and now. */
   public record Widening(int first, int now) {}
@@ -181,6 +198,10 @@ public record Layout(
 
   public List<Column> columns() {
     return body.columns;
+  }
+
+  List<Ancestor> ancestors() {
+    return Objects.requireNonNullElse(body.ancestors, List.of());
   }
 
   public boolean hasKey() {

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,11 @@ public final class Layouts {
 
   /** By a table's name and the slots by which it is sought, the first layout that did so. */
   private final Map<String, Map<List<Integer>, Long>> sought = new ConcurrentHashMap<>();
+
+  private final Partitions partitions = new Partitions(successors);
+
+  /** A foreign key, and one table in which its row may be. */
+  record Link(Layout table, Layout.Parent key) {}
 
   private record Fillings(Map<Integer, @Nullable String> bySlot) {}
 
@@ -73,6 +79,7 @@ public final class Layouts {
           byName
               .computeIfAbsent(layout.name(), _ -> new ConcurrentSkipListMap<>())
               .put(layout.id(), layout);
+          partitions.add(layout);
           for (Layout.Parent key : body.parents()) {
             if (key.name() != null && key.sought() != null) {
               sought
@@ -113,14 +120,14 @@ public final class Layouts {
     return byRel.get(rel);
   }
 
-  /** What a changed row referred to, before or after. The time is that of its commit. */
-  public List<Reference> parentsOf(Edit edit, long micros) {
+  /** What a changed row referred to, before or after. The times are those of its transaction. */
+  public List<Reference> parentsOf(Edit edit, long beganMicros, long micros) {
     var parents = new ArrayList<Reference>();
     for (Layout.Parent key : edit.layout().body().parents()) {
-      for (Layout parent : meantBy(edit.layout(), key, micros)) {
+      for (Link link : meantBy(edit.layout(), key, beganMicros, micros)) {
         for (Image row : edit.images()) {
           if (key.slots().stream().allMatch(slot -> row.get(slot) != null)) {
-            parents.add(new Reference(parent, key, row));
+            parents.add(new Reference(link.table, link.key, row));
           }
         }
       }
@@ -132,15 +139,19 @@ public final class Layouts {
    * A child gets its next layout before another table can take its parent's name. It gets none if
    * the parent is converted. Ids follow the time, but a clock can jump, so both generations count.
    */
-  private List<Layout> meantBy(Layout child, Layout.Parent key, long micros) {
-    Layout last = lastNamed(key.name(), successors.getOrDefault(child.id(), Long.MAX_VALUE));
+  private List<Link> meantBy(Layout child, Layout.Parent key, long beganMicros, long micros) {
+    long until = successors.getOrDefault(child.id(), Long.MAX_VALUE);
+    if (key.partitioned() != null) {
+      return partitions.linksOf(key, Math.max(child.id(), beganMicros), micros, until);
+    }
+    Layout last = lastNamed(key.name(), until);
     if (last == null) {
       return List.of();
     }
     Layout then = lastNamed(key.name(), Math.min(micros, last.id()));
     return then == null || then.rel() != last.rel() || then.generation() == last.generation()
-        ? List.of(last)
-        : List.of(then, last);
+        ? List.of(new Link(last, key))
+        : List.of(new Link(then, key), new Link(last, key));
   }
 
   /** Up to an id, or else the first. */
@@ -163,7 +174,12 @@ public final class Layouts {
   private boolean mayLeadTo(Layout table, Layout.Parent start) {
     var passed = new HashSet<String>();
     for (var keys = new ArrayDeque<>(List.of(start)); !keys.isEmpty(); ) {
-      Layout parent = lastNamed(keys.remove().name(), Long.MAX_VALUE);
+      Layout.Parent key = keys.remove();
+      if (key.partitioned() != null) {
+        partitions.linksOf(key, 0, Long.MAX_VALUE, Long.MAX_VALUE).forEach(it -> keys.add(it.key));
+        continue;
+      }
+      Layout parent = lastNamed(key.name(), Long.MAX_VALUE);
       if (parent == null || parent.rel() == table.rel()) {
         return true;
       }
@@ -176,12 +192,22 @@ public final class Layouts {
 
   /** The slots by which foreign keys {@linkplain Layout.Parent#sought seek} a table's rows. */
   public Set<List<Integer>> soughtIn(Layout table) {
-    return sought.getOrDefault(table.name(), Map.of()).keySet();
+    return firstSought(table).keySet();
+  }
+
+  private Map<List<Integer>, Long> firstSought(Layout table) {
+    var all = new HashMap<>(sought.getOrDefault(table.name(), Map.of()));
+    for (Layout.Ancestor above : table.ancestors()) {
+      sought
+          .getOrDefault(above.name(), Map.of())
+          .forEach((slots, id) -> all.merge(above.own(slots), id, Math::min));
+    }
+    return all;
   }
 
   /** Whether a table has such a foreign key now that it had not at a time, under a layout. */
   public boolean isSoughtOnlyAfter(Layout then, long micros) {
-    Map<List<Integer>, Long> declared = sought.getOrDefault(then.name(), Map.of());
+    Map<List<Integer>, Long> declared = firstSought(then);
     return soughtIn(requireNonNull(current(then.rel()))).stream()
         .anyMatch(slots -> declared.getOrDefault(slots, Long.MAX_VALUE) > micros);
   }

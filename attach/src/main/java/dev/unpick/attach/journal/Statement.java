@@ -4,10 +4,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,10 @@ final class Statement {
   /** In the letters of {@link Tokens#sketch}. */
   private static final Pattern EQUALITY = Pattern.compile("c=-?k");
 
+  private static final Pattern SCHEMA = Pattern.compile("\"((?:[^\"]|\"\")*+)\"|[^,\\s]++");
+
   private final String text;
+  private final @Nullable String path;
   private final Layout table;
 
   /** Only by these foreign keys can an update of the table cascade to the table itself. */
@@ -35,15 +40,20 @@ final class Statement {
 
   private boolean mayCascade;
 
-  /** Knows the other relations through which a statement can reach the table's rows. */
+  /**
+   * Knows the other relations through which a statement can reach the table's rows, by their bare
+   * names and under each name that a search path can give their schemas.
+   */
   interface Views {
     boolean have(String name) throws SQLException;
   }
 
-  Statement(String text, Layout table, Views views, List<Layout.Parent> circular)
+  Statement(
+      String text, @Nullable String path, Layout table, Views views, List<Layout.Parent> circular)
       throws SQLException {
     this.circular = circular;
     this.text = text;
+    this.path = path;
     this.table = table;
     Tokens all = Tokens.of(text);
     if (all == null) {
@@ -65,8 +75,10 @@ final class Statement {
     }
   }
 
-  boolean is(String otherText, Layout otherTable) {
-    return table.id() == otherTable.id() && text.equals(otherText);
+  boolean is(String otherText, @Nullable String otherPath, Layout otherTable) {
+    return table.id() == otherTable.id()
+        && text.equals(otherText)
+        && Objects.equals(path, otherPath);
   }
 
   Intent intentFor(Image before, Image after) {
@@ -140,11 +152,24 @@ final class Statement {
 
   /** A view in another schema can have the table's name, and a condition of its own. */
   private boolean mayBeAView(Tokens target, Views views) throws SQLException {
-    String schema = target.schemaName();
-    String prefix = schema.equals("public") ? "" : schema + ".";
-    boolean isOwnSchema =
-        table.body().aliases().stream().anyMatch(alias -> table.name().equals(prefix + alias));
-    return views.have((isOwnSchema ? schema + "." : "") + target.tableName());
+    if (!target.schemaName().isEmpty()) {
+      return views.have(target.schemaName() + "." + target.tableName());
+    }
+    boolean exists = views.have(target.tableName());
+    if (!exists || path == null) {
+      return exists;
+    }
+    // The table's own schema may come first, but its writer may have no right to that.
+    for (Matcher schema = SCHEMA.matcher("pg_temp, " + path); schema.find(); ) {
+      String name =
+          schema.group(1) != null
+              ? schema.group(1).replace("\"\"", "\"")
+              : schema.group().toLowerCase(Locale.ROOT);
+      if (views.have(name + "." + target.tableName())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isByKey(Tokens condition) {

@@ -34,7 +34,7 @@ public record Parents(Sql sql, Layouts layouts) {
       if (commit.isUndo() || edit.onlyAdds()) {
         continue;
       }
-      for (Reference reference : layouts.parentsOf(edit, commit.micros())) {
+      for (Reference reference : layouts.parentsOf(edit, commit.beganMicros(), commit.micros())) {
         List<Integer> sought = reference.key().sought();
         if (sought == null) {
           parents.add(reference.spelled());

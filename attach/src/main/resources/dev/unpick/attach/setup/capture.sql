@@ -126,22 +126,23 @@ begin
   return images;
 end $$;
 
--- Two triggers with one body. Settings cost time, so only tables whose text depends on them get
--- them. The other runs under its caller's search_path, and so qualifies every name.
+-- Three triggers with one body. Settings cost time, so only tables whose text depends on them get
+-- them. Two run under their caller's search_path, so the body qualifies every name.
 -- A trigger has an argument if its table's key is deferrable.
 do $do$
 declare
   entry constant text := $$
-    insert into unpick.inbox (turn, xid, at, rel, role, label, receipts, statement, old, new, abridged, boot, began, old_tuple, new_tuple, shares_key, by_trigger)
+    insert into unpick.inbox (turn, xid, at, rel, role, label, receipts, statement, old, new, abridged, boot, began, old_tuple, new_tuple, shares_key, by_trigger, path)
     values (
       pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(), '0/0'),
       pg_catalog.pg_current_xact_id(), pg_catalog.clock_timestamp(), tg_relid, unpick.admitted(),
       pg_catalog.current_setting('unpick.principal', true), pg_catalog.current_setting('unpick.receipts', true),
       said, %s, pg_catalog.pg_postmaster_start_time(), pg_catalog.now(),
-      old.ctid, new.ctid, tg_nargs::boolean or nested, pg_catalog.pg_trigger_depth() operator(pg_catalog.>) 1);$$;
+      old.ctid, new.ctid, tg_nargs::boolean or nested, pg_catalog.pg_trigger_depth() operator(pg_catalog.>) 1, searched);$$;
   body constant text := format($$
     declare
       said pg_catalog.text;
+      searched pg_catalog.text;
       nested pg_catalog.bool;
     begin
       if not unpick.admits_name() then
@@ -158,6 +159,7 @@ declare
         else
           said := pg_catalog.current_query();
         end if;
+        searched := pg_catalog.current_setting('search_path');
         if pg_catalog.pg_column_size(old) operator(pg_catalog.>) 4096 then
           declare images pg_catalog.text[] := unpick.abridge(tg_relid, old, new); begin %s end;
           return new;
@@ -168,6 +170,7 @@ declare
     format(entry, 'images[1], images[2], images[3]'), format(entry, 'pg_catalog.concat(old), pg_catalog.concat(new), '''''));
 begin
   execute format('create or replace function unpick.capture_plain() returns trigger language plpgsql security definer as %L', body);
+  execute format($$create or replace function unpick.capture_dated() returns trigger language plpgsql security definer ${PINNED} as %L$$, body);
   execute format($$create or replace function unpick.capture() returns trigger language plpgsql security definer
-    set search_path = pg_catalog, pg_temp ${PINNED} as %L$$, body);
+    set search_path = pg_catalog, pg_temp ${PINNED} as %L$$, replace(body, $$pg_catalog.current_setting('search_path')$$, 'null'));
 end $do$;

@@ -37,12 +37,16 @@ begin
           left join pg_class c on tg_tag = 'ALTER SCHEMA' and objid = c.relnamespace
         union select inhrelid from pg_inherits join changed on inhparent = rel),
       related (rel) as (
-        select tgconstrrelid from pg_trigger join changed on tgrelid = rel where tg_tag like any ('{ALTER %,CREATE TABLE,CREATE SCHEMA}')
+        select tgconstrrelid from pg_trigger join changed on tgrelid = rel where tg_tag like 'ALTER %'
           -- Turning on one of our triggers changes no other table.
           and strpos(callers, 'unpick.keep_trigger(regclass,') = 0
         union select inhrelid from pg_inherits join related on inhparent = rel)
       select rel from changed
       union select rel from unpick.layouts where tg_tag like any ('{ALTER%TABLE,%VIEW}') and jsonb_path_exists(body, '$.columns.attributes')
+      -- No command names a partition that has been detached.
+      union select rel from (select distinct on (rel) rel, body from unpick.layouts where not dropped order by rel, id desc) last
+        where tg_tag = 'ALTER TABLE' and body ? 'ancestors'
+          and jsonb_array_length(body -> 'ancestors') >= (select count(*) from pg_partition_ancestors(rel))
       union table related) tables;
   end if;
   if tg_event = 'ddl_command_end' then

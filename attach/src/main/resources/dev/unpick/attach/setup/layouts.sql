@@ -25,23 +25,21 @@ begin
   end if;
 end $$;
 
+create or replace function unpick.name_of(rel oid) returns text language sql stable set search_path = pg_catalog, pg_temp as $$
+  select case nspname when 'public' then '' else nspname || '.' end || relname
+  from pg_class c join pg_namespace n on n.oid = relnamespace where c.oid = rel
+$$;
+
 create or replace function unpick.describe(rel oid) returns jsonb language sql stable set search_path = pg_catalog, pg_temp as $$
   with family as (select rel as oid union select relid from pg_partition_ancestors(rel)),
-  -- The keys to a parent's partitions are only on the table that declared them, whose columns may have other numbers.
-  declared as (
-    select conname, conrelid, conkey, confrelid, confkey from pg_constraint where conrelid = any (array(table family)) and contype = 'f'),
-  renumbered (conrelid, conkey, own) as materialized (
-    select conrelid, conkey, array(
-      select mine.attnum from unnest(conkey) with ordinality k (number, place)
-      join pg_attribute theirs on (theirs.attrelid, theirs.attnum) = (conrelid, number)
-      join pg_attribute mine on (mine.attrelid, mine.attname) = (rel, theirs.attname) order by place)
-    from declared group by conrelid, conkey),
+  -- A key to a partitioned table has a copy for each partition, which is left out.
   foreign_keys as (
-    select distinct on (confrelid, confkey, own) conname, confrelid, confkey, own as conkey
-    from declared join renumbered using (conrelid, conkey)
-    order by confrelid, confkey, own, conrelid <> rel, conname)
+    select distinct on (confrelid, confkey, conkey) conname, confrelid, confkey, conkey from pg_constraint own
+    where conrelid = rel and contype = 'f'
+      and not exists (select from pg_constraint above where above.oid = own.conparentid and above.confrelid <> own.confrelid)
+    order by confrelid, confkey, conkey, conname)
   select jsonb_build_object(
-    'name', (select t.names[1] from (${TABLES}) t where t.oid = rel),
+    'name', unpick.name_of(rel),
     'aliases', array(select relname from pg_class join family using (oid) order by 1),
     'columns', array(
       select jsonb_build_object('slot', attnum - 1, 'name', attname, 'generated', attgenerated <> '', 'type', base::int8,
@@ -68,10 +66,8 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
       where attrelid = rel and attnum > 0 and not attisdropped order by attnum),
     'key', array(select unnest(conkey) - 1 from pg_constraint where conrelid = rel and contype = 'p'),
     'parents', array(
-      -- This runs for each pair of partitions, so it cannot afford to get the name from tables.sql.
-      select jsonb_build_object('name', (
-          select case nspname when 'public' then '' else nspname || '.' end || relname
-          from pg_class c join pg_namespace n on n.oid = relnamespace where c.oid = f.confrelid))
+      select jsonb_build_object('name', unpick.name_of(f.confrelid))
+        || case when (select relkind from pg_class where oid = f.confrelid) = 'p' then '{"partitioned": true}'::jsonb else '{}' end
         || case when f.confkey @> p.conkey and not exists (
             select from pg_attribute
             join (select attnum, atttypid from pg_attribute where attrelid = rel) own (number, type) on number = f.conkey[array_position(f.confkey, attnum)]
@@ -81,9 +77,15 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
           then jsonb_build_object('slots', array(select f.conkey[array_position(f.confkey, k)] - 1 from unnest(p.conkey) k))
           else jsonb_build_object('slots', array(select unnest(f.conkey) - 1), 'sought', array(select unnest(f.confkey) - 1)) end
       from foreign_keys f left join pg_constraint p on p.conrelid = f.confrelid and p.contype = 'p'
-      where (select relkind from pg_class where oid = f.confrelid) = 'r' order by f.conname),
+      order by f.conname),
     'reacts', exists (select from pg_rewrite where ev_class = rel) or exists (
       select from pg_trigger where tgrelid = rel and not tgisinternal and tgtype & 16 <> 0 and tgname !~ '^[!~]unpick'))
+    || coalesce((
+      select jsonb_build_object('ancestors', jsonb_agg(jsonb_build_object('name', unpick.name_of(family.oid), 'slots', (
+          select jsonb_object_agg(theirs.attnum - 1, mine.attnum - 1) from pg_attribute theirs join pg_attribute mine using (attname)
+          where (theirs.attrelid, mine.attrelid) = (family.oid, rel) and theirs.attnum > 0 and not theirs.attisdropped))
+        order by family.oid))
+      from family where family.oid <> rel having count(*) > 0), '{}')
     || coalesce((select jsonb_build_object('rules', r.body) from unpick.rules r where to_regclass(r.rel) = describe.rel), '{}')
 $$;
 

@@ -17,6 +17,10 @@ create or replace function unpick.rechecks(rel regclass, state "char") returns t
   from pg_trigger where tgrelid = rel and tgfoid = 'unique_key_recheck'::regproc and tgenabled = state
 $$;
 
+create or replace function unpick.has_locked(rel regclass) returns boolean language sql set search_path = pg_catalog, pg_temp as $$
+  select exists (select from pg_locks where (pid, relation) = (pg_backend_pid(), rel) and mode in ('ShareRowExclusiveLock', 'AccessExclusiveLock'))
+$$;
+
 -- Makes or mends one trigger. In when it fires, %s stands for the table.
 create or replace function unpick.keep_trigger(target regclass, called text, fires text, runs regproc, argument text default null)
 returns void language plpgsql set search_path = pg_catalog, pg_temp as $$
@@ -52,8 +56,17 @@ begin
   elsif watched then
     on_truncate := 'unpick.refuse_truncate';
     select case when bool_and(typtype = 'e' or atttypid = any ('{bool,int2,int4,int8,numeric,text,varchar,bpchar,uuid,json,jsonb}'::regtype[]))
-        then 'unpick.capture_plain' else 'unpick.capture' end
+        then 'unpick.capture_plain'
+        -- The text of a regclass and its like depends on the path, also inside another type.
+        when bool_and((select typtype in ('b', 'e') and typname !~ '^reg' from pg_type
+          where oid = coalesce(nullif(t.typelem, 0), nullif(t.typbasetype, 0), t.oid)) and (t.typtype <> 'd' or t.typcategory <> 'A'))
+        then 'unpick.capture_dated' else 'unpick.capture' end
       into on_write from pg_attribute join pg_type t on t.oid = atttypid where attrelid = target and attnum > 0;
+    -- An upgrade must lock no table, and the trigger that it has is right for any.
+    if on_write <> 'unpick.capture'::regproc and exists (select from pg_trigger where (tgrelid, tgfoid) = (target, 'unpick.capture'::regproc))
+        and not unpick.has_locked(target) then
+      on_write := 'unpick.capture';
+    end if;
   end if;
   if not rewriting then
     if kind = 'r' then
@@ -78,8 +91,7 @@ begin
     end if;
   end if;
   -- An undo writes as a replica. An upgrade must lock no table, and leaves this to the first undo.
-  if watched and not rewriting and unpick.rechecks(target, 'O') is not null and exists (
-      select from pg_locks where (pid, relation) = (pg_backend_pid(), target) and mode in ('ShareRowExclusiveLock', 'AccessExclusiveLock')) then
+  if watched and not rewriting and unpick.rechecks(target, 'O') is not null and unpick.has_locked(target) then
     begin
       execute unpick.rechecks(target, 'O');
     exception when insufficient_privilege then -- Its undos are refused until a superuser has done it.

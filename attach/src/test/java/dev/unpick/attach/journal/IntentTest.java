@@ -24,6 +24,7 @@ class IntentTest {
               List.of(0),
               List.of(),
               false,
+              null,
               null),
           Map.of());
 
@@ -63,7 +64,7 @@ class IntentTest {
           """)
   void onlyWhatAStatementPlainlySaysCounts(String statement, String expected) throws Exception {
     Intent intent =
-        new Statement(statement, ITEMS, "shelf"::equals, List.of())
+        new Statement(statement, null, ITEMS, "shelf"::equals, List.of())
             .intentFor(Image.unknown(3), Image.unknown(3));
     assertThat(intent.named() + " " + intent.added().keySet() + " " + intent.blind())
         .isEqualTo(expected);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.Decision;
-import dev.unpick.testsupport.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,12 +64,9 @@ class ParentsTest extends OnPostgres {
     assertThatOnlyTheLineOfTheWrongItemIsAsked("items");
   }
 
-  /**
-   * Each of the four partitions is described before it is locked, and after. The new one is also
-   * described for each of the four statements that make its triggers.
-   */
+  /** It is described before it is locked, after, and for each statement that makes a trigger. */
   @Test
-  void aNewPartitionVisitsEachRelatedTableOnce() throws Exception {
+  void aNewPartitionVisitsNoRelatedTable() throws Exception {
     attach("create table items (id int primary key) partition by range (id);" + PARTITIONED_LINES);
     shop.admin.script(
         "create table one partition of lines for values from (1) to (2);"
@@ -80,8 +76,49 @@ class ParentsTest extends OnPostgres {
     long described =
         shop.admin.number("select pg_stat_get_xact_function_calls('unpick.describe'::regproc)");
     shop.admin.script("commit");
-    assertThat(described).isBetween(4L, 4 * 2 + 4L);
-    KnownBug.stillBreaks(() -> assertThat(described).as("only the new one").isEqualTo(2 + 4));
+    assertThat(described).as("only the new one").isEqualTo(2 + 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDetachedPartitionIsAParentOnlyOfEarlierWork(boolean reported) throws Exception {
+    attach(
+        """
+        create table items (id int primary key, price int) partition by range (id);
+        create table old partition of items default; insert into items values (1, 10);
+        """
+            + LINES);
+    shop.as("bot", BAD_PRICE);
+    shop.as("clerk", "insert into lines values (7, 1); delete from lines");
+    if (reported) {
+      shop.settle();
+    }
+    shop.admin.script(
+        "alter table items detach partition old; create table fresh partition of items default;"
+            + "insert into items values (1, 10)");
+    shop.as("clerk", "insert into lines values (8, 1)");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).singleElement().asString().contains("refers to old 1");
+  }
+
+  @Test
+  void aKeyToOtherColumnsFindsThemInEachPartition() throws Exception {
+    attach(
+        """
+        create table items (id int, code text, price int, primary key (id, price), unique (code, id)) partition by range (id);
+        create table rest (note text, price int not null, code text, id int not null); alter table rest drop note;
+        alter table items attach partition rest default; alter table items add stock int;
+        create table lines (id int primary key, code text, item int, foreign key (code, item) references items (code, id));
+        insert into items values (1, 'a', 10, 5), (2, 'b', 20, 5)
+        """);
+    shop.as("bot", "update items set stock = 0 where id = 1");
+    shop.as(
+        "clerk",
+        "insert into lines values (7, 'a', 1)",
+        "insert into lines values (8, 'b', 2)",
+        "delete from lines where id = 8");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
   }
 
   @Test

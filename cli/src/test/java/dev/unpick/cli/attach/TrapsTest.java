@@ -11,11 +11,11 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.postgres.Sql;
-import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ways in which a database could be left with a wrong value that nobody is told of. */
@@ -39,22 +39,47 @@ class TrapsTest extends OnPostgres {
 
   @Test
   void anAddThatNamesTheTablesOwnSchemaIsNot() throws Exception {
-    addBesideAnUnusedView("public.items");
+    addBesideAView("int", "api", "api", "public.items");
     assertThat(shop.asked("wrong-row")).isEmpty();
   }
 
-  @Test
-  void norIsOneWhoseSearchPathLeadsToTheTable() throws Exception {
-    addBesideAnUnusedView("items");
-    var asked = shop.asked("wrong-row");
-    KnownBug.stillBreaks(() -> assertThat(asked).isEmpty());
+  @ParameterizedTest
+  @ValueSource(strings = {"int", "timestamptz", "text[]"})
+  void norIsOneWhoseSearchPathLeadsToTheTable(String type) throws Exception {
+    addBesideAView(type, "api", "public", "items");
+    assertThat(shop.asked("wrong-row")).isEmpty();
   }
 
-  private void addBesideAnUnusedView(String target) throws Exception {
-    attach(ITEMS + "create schema api; create view api.items as select * from items");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "int         | api     | API, public",
+        "timestamptz | \"A, b\" | \"A, b\", public",
+        "int         | clerk   | default",
+        "regclass    | api     | api"
+      })
+  void butOneIsWhoseSearchPathHasTheView(String type, String schema, String path) throws Exception {
+    addBesideAView(type, schema, path, "items");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  private void addBesideAView(String type, String schema, String path, String target)
+      throws Exception {
+    attach(
+        ITEMS
+            + """
+            alter table items add other %1$s; create schema %2$s; grant usage on schema %2$s to public;
+            create view %2$s.items as select * from items where price > 50
+            """
+                .formatted(type, schema));
     shop.as("bot", BAD_PRICE);
-    shop.as("clerk", "update " + target + " set stock = stock - 1 where id = 1");
+    shop.as(
+        "clerk",
+        "set search_path to " + path,
+        "update " + target + " set stock = stock - 1 where id = 1");
     shop.revoke("bot");
+    assertThat(shop.admin.texts("select stock from items where id = 1")).containsExactly("99");
   }
 
   @Test
