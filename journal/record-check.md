@@ -132,7 +132,8 @@ Most later finds have [that root](resuming-from-a-replaced-leader.md). One doubl
 The model learnt three things from these runs. A cut-off leader's run of a request may stand in place of the one that was answered. A later repeat may find that run. And a reader that is run again may see its write.
 In 824997 one payment was missing too. The recorder had answered `happened` from a look that was two seconds old, before a take-back left.
 
-**Open.** In 885393 a take-back asked for EUR 43.16, was given that limit, and moved 47.96. The rest was a refused deposit, which an operator had meanwhile answered with `send`. So a person allowed each sum, but `repair cost` is past the limit, and the manual does not say that such an answer is outside it. The rule is unchanged.
+In 885393 a take-back asked for EUR 43.16, was given that limit, and moved 47.96. The rest was a refused deposit, which an operator had meanwhile answered with `send`. The rule was right: a `send` was a permit of its own, and went into no account. Now its money is claimed like any other move's, unless that move has been paid for, as when a refused or bounced refund is tried again (`PermitsTest.moneyThatAPersonSaysToSendCountsTowardsTheLimit`).
+It still adds nothing to the count of effects, since a plan's count leaves out what awaits a decision, while its money includes that.
 
 ## The outside scripts
 

@@ -287,6 +287,39 @@ final class PermitsTest {
   }
 
   @Test
+  void soIsOneThatIsRefusedAndSentAgain() {
+    overcharge("transfer");
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.refused("Closed"));
+    shop.apply("olga", unpick.plan("bot"), 1L, euros(1));
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.done(""));
+
+    shop.answer("send");
+
+    assertThat(shop.cents(shop.transfer)).containsExactly(200L, -200L, 100L);
+  }
+
+  @Test
+  void moneyThatAPersonSaysToSendCountsTowardsTheLimit() {
+    shop.item("cake", "EUR", 400);
+    unpick.as("bot").set(shop.price, "cake", 500L);
+    unpick.as("clerk").set(shop.price, "cake", 600L);
+    shop.buy("bob", "cake", "transfer");
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.refused("Closed"));
+    shop.apply("olga", unpick.plan("clerk"), null, null);
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.done(""));
+    bookALabelWhoseRebookingCostsMore();
+    RepairView repair = shop.apply("olga", unpick.plan("bot"), null, euros(10));
+    shop.apply("olga", repair, null, euros(90_001));
+
+    shop.answer("send");
+
+    assertThat(shop.cents(shop.transfer)).containsExactly(600L, 1L, -1L, 9_000_001L);
+    assertThat(unpick.show(repair).state()).isEqualTo(NEEDS_APPROVAL);
+    assertThat(shop.apply("olga", unpick.show(repair), null, euros(90_003)).settled()).isTrue();
+    assertThat(shop.cents(shop.transfer)).endsWith(-600L, 400L);
+  }
+
+  @Test
   void aRepairNamesItsFollowUps() {
     bookALabelWhoseRebookingCostsMore();
 

@@ -208,6 +208,10 @@ final class Entry {
     return isOffshoot(FAILED);
   }
 
+  boolean isOfFailureIn(long repair) {
+    return linkedTo != null && id.name().endsWith(FAILED + repair);
+  }
+
   /** Whether it is linked to another, in the role that the last part of its name begins with. */
   boolean isOffshoot(String role) {
     return linkedTo != null && id.name().startsWith(role, id.name().lastIndexOf('#'));

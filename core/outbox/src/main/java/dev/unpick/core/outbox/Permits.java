@@ -6,6 +6,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.api.Claimed;
+import dev.unpick.model.api.Sum;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Run;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Permits {
   /**
-   * One effect's move, between the effects with two digests. Number 0 has a person's word.
+   * One effect's move, between the effects with two digests. Number 0 has a person's word,
+   * and adds nothing to the account.
    *
    * @param hasBegun something may have left for it, so it stays charged
    */
@@ -84,14 +86,7 @@ public final class Permits {
     }
     Claim claim = entry.claim;
     if (claim == null || !covers(claim, entry)) {
-      end(entry);
-      var worth =
-          new Claimed(
-              account(entry.payer()).claimed.number() + 1,
-              1,
-              kinds.worthOf(entry.position(), entry.held, entry.wanted));
-      charge(entry.payer(), worth);
-      claim = note(entry, worth);
+      claim = claim(entry, 1, worthOf(entry));
       store.save(entry);
     }
     long number = claim.worth.number();
@@ -105,16 +100,38 @@ public final class Permits {
         && (claim.from == digest(entry.held) || (claim.hasBegun && entry.held == null));
   }
 
-  /** A person has said send to this very move. The caller saves the entry, here and below. */
+  /**
+   * A person has said send to this very move. Its money counts, unless it has been paid for. Like a
+   * plan, the count of effects leaves it out. The caller saves the entry, here and below.
+   */
   void byWord(Entry entry) {
-    end(entry);
-    var _ = note(entry, Claimed.NONE);
+    if (isExempt || entry.payer() == 0) {
+      return;
+    }
+    Claim claim = entry.claim;
+    if (claim != null && claim.hasBegun && covers(claim, entry)) {
+      moves.add(entry);
+      entry.claim = new Claim(claim.repair, claim.from, claim.to, Claimed.NONE, true);
+    } else if (entry.operation != null) {
+      // That step is repeated, and what follows it is another move.
+      moves.add(entry);
+    } else {
+      var _ = claim(entry, 0, entry.isOfFailureIn(entry.payer()) ? Map.of() : worthOf(entry));
+    }
   }
 
-  private Claim note(Entry entry, Claimed worth) {
-    if (!isExempt && entry.payer() != 0) {
-      moves.add(entry);
+  private Map<String, Sum> worthOf(Entry entry) {
+    return kinds.worthOf(entry.position(), entry.held, entry.wanted);
+  }
+
+  private Claim claim(Entry entry, long count, Map<String, Sum> money) {
+    end(entry);
+    Claimed worth = Claimed.NONE;
+    if (count > 0 || !money.isEmpty()) {
+      worth = new Claimed(account(entry.payer()).claimed.number() + 1, count, money);
+      charge(entry.payer(), worth);
     }
+    moves.add(entry);
     var claim = new Claim(entry.payer(), digest(entry.held), digest(entry.wanted), worth, false);
     entry.claim = claim;
     return claim;
