@@ -34,4 +34,15 @@ Giver and taker each log the handover. When rounds are abandoned, a partition th
 
 One more put on each side of a move, in rounds that several partitions share. It expires with both actions. After a loss, a sibling that is down holds up the repair's steps of a partition that has yet to read its log. The redo waits for that sibling anyway.
 
-Release 0.6.0 logged nothing. A resume to a time before one of its moves still has the first problem.
+## Moves that an earlier release made
+
+Release 0.6.0 logged nothing, so a resume to before one of its moves had the first two problems: 20 of the 40 cuts of `MovedEffectsTest.alsoIfReleaseSixMadeTheMove_whichLoggedNone` failed.
+Its entries show enough. A giver has a note of where each key went. A taker holds a key that names another effect, though not who gave it or when. So it claims the key as of the last pass that its partition had netted at the upgrade.
+A stale replica's claim is then earlier than the true holder's, and any logged move is later than both.
+
+The log is filled in from the entries when a recall first reaches back that far. Doing it at the upgrade would make each first leader read all its entries, for a case that almost never comes.
+A partition that the earlier release itself had resumed recalls once after the upgrade, since its questions may still be open.
+The receiver's answer is taken from the giver's undone result. If several repairs have changed that, the taker's result fails for lack of it, and a person is asked.
+
+**The test first failed for another reason.** A leader notes where its predecessor ended, as the store's last batch. After an upgrade that was the conversion's, which has the new term, and so seemed to include all that the predecessor had ever done.
+A replica from before the upgrade could then be resumed from, and no peer's stamp showed the loss. Links stayed unmended, and calls were not compared. The conversion now notes the batch before it.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
@@ -14,8 +16,10 @@ import dev.unpick.model.api.Holdings;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
@@ -247,6 +251,37 @@ final class MovedEffectsTest {
     unpick.revoke("ann");
     sayThatTheLostTimeSentNothing();
     assertThat(seen()).containsExactly("SEND 2", "VOID 2");
+  }
+
+  @ParameterizedTest
+  @MethodSource("losses")
+  void alsoIfReleaseSixMadeTheMove_whichLoggedNone(int loss) {
+    mislead(Twin.OTHER_PARTITION, 2, 2);
+    String desk = loss % 2 == 0 ? "first" : desk(Twin.OTHER_PARTITION);
+    Group loser = unpick.cluster().partitionOf("travel", desk);
+    Group.Point before = loser.point();
+    unpick.revoke("agent");
+    int batches = Math.min(before.batches() + loss / 2, loser.point().batches());
+    loser.resumeFrom(new Group.Point(batches, before.term()));
+    unpick.cluster().partitions().forEach(MovedEffectsTest::upgradeFromReleaseSix);
+    unpick.advance(Duration.ofSeconds(5));
+
+    sayThatTheLostTimeSentNothing();
+
+    assertThat(seen()).containsExactly("SEND 2");
+    unpick.revoke("ann");
+    sayThatTheLostTimeSentNothing();
+    assertThat(seen()).containsExactly("SEND 2", "VOID 2");
+  }
+
+  private static void upgradeFromReleaseSix(Group group) {
+    group.stop(0);
+    var staging = new Staging(group.store(), 0, 1);
+    staging.put(Spaces.OUTBOX + 3, new byte[] {Tables.OutboxNetting.HANDOVER_RANGE}, null);
+    staging.put(Spaces.META, new byte[] {Tables.Meta.VALUE_FORMAT}, Codec.NUMBER.encode(5L));
+    ValueFormat.noteStep(staging);
+    group.commit(requireNonNull(staging.seal()));
+    group.start();
   }
 
   @Test

@@ -40,8 +40,14 @@ final class HandoverLog {
       return CODEC.decode(CODEC.encode(this));
     }
 
+    /** One of the {@link UnloggedHandovers} may only say who has a key, and not who gave it. */
+    boolean isOnlyAKey() {
+      return holding.held == null && holding.operation == null;
+    }
+
     private boolean concerns(int partition) {
-      return taker().action().partition() == partition
+      return isOnlyAKey()
+          || taker().action().partition() == partition
           || holding.id.action().partition() == partition;
     }
   }
@@ -73,10 +79,13 @@ final class HandoverLog {
   /** A round that one partition goes through alone is lost or kept with both of its sides. */
   void add(Rounds.Round round, EffectId taker, Entry holding) {
     if (round.peers.size() > 1 && !holding.inherited.isEmpty()) {
-      var move = new Entry.Move(taker, round.pass(), round.repair);
-      items.create(range.get().end, new Item(move, holding).copy());
-      range.set(new Range(range.get().first, range.get().end + 1));
+      add(new Item(new Entry.Move(taker, round.pass(), round.repair), holding));
     }
+  }
+
+  void add(Item item) {
+    items.create(range.get().end, item.copy());
+    range.set(new Range(range.get().first, range.get().end + 1));
   }
 
   Recalled answer(Recall question) {

@@ -100,11 +100,11 @@ final class HandoverRecall {
     for (HandoverLog.Item item : page.items()) {
       for (String key : item.holding().inherited.values()) {
         Entry.Move last = takers.get(key);
-        if (last == null || last.pass() < item.move().pass()) {
+        if (last == null || isLater(item.move(), last)) {
           takers.put(key, item.move());
         }
       }
-      if (item.taker().action().partition() == self) {
+      if (item.taker().action().partition() == self && !item.isOnlyAKey()) {
         taker.accept(item);
       }
     }
@@ -114,6 +114,13 @@ final class HandoverRecall {
     if (unread.containsKey(page.peer())) {
       mailboxes.send(page.peer(), questionFor(page.peer()));
     }
+  }
+
+  /** If two partitions had a key at one time, neither lets go of it. */
+  private boolean isLater(Entry.Move move, Entry.Move other) {
+    return move.pass() == other.pass()
+        ? move.to().action().partition() == self
+        : move.pass() > other.pass();
   }
 
   /** The handover by which a key now belongs to another effect than an entry's, if there is one. */

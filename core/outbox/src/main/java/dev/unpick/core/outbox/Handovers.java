@@ -253,6 +253,7 @@ final class Handovers {
             .anyMatch(
                 it ->
                     reconciler.family.holds(it, key)
+                        || it.inherited.containsValue(key)
                         || (it.operation != null
                             && it.key(cluster, it.operation.number).equals(key)));
   }

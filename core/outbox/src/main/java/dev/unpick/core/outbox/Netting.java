@@ -44,6 +44,7 @@ final class Netting {
   private final LateNews lateNews;
   private final HandoverLog log;
   private final HandoverRecall recall;
+  private final UnloggedHandovers unlogged;
   private final QuotaMeter growth = new QuotaMeter();
   private int budget = MAX_PER_PUMP;
   private boolean hasAbandoned;
@@ -51,6 +52,7 @@ final class Netting {
   Netting(OutboxParts parts) {
     log = new HandoverLog(parts.staging, parts.partition);
     recall = parts.recall;
+    unlogged = new UnloggedHandovers(parts);
     lateNews = parts.lateNews;
     service = parts.service;
     kinds = parts.kinds;
@@ -110,6 +112,10 @@ final class Netting {
 
   /** Returns whether that has ended. */
   private boolean recall(long now) {
+    long lost = unlogged.takeLostEpoch();
+    if (lost != 0) {
+      recall.begin(lost, rounds.abandonedThrough());
+    }
     boolean wasOpen = recall.isOpen();
     if (isRecalling()) {
       recall.ask(now);
@@ -124,6 +130,11 @@ final class Netting {
     if (message instanceof Recall question) {
       // So that no handover of those rounds comes after the answer.
       abandonThrough(question.through());
+      if (unlogged.areMissing(question.since())) {
+        unlogged.findSome(log::add);
+        budget = 0;
+        return false;
+      }
       mailboxes.send(question.asker(), log.answer(question));
     } else if (message instanceof Recalled page) {
       recall.take(page, item -> handovers.takeRecalled(item, now));

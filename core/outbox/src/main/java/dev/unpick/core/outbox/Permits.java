@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Permits {
   /**
-   * One effect's move, between the effects with two digests. Number 0 has a person's word,
-   * and adds nothing to the account.
+   * One effect's move, between the effects with two digests. Number 0 has a person's word, and adds
+   * nothing to the account.
    *
    * @param hasBegun something may have left for it, so it stays charged
    */

@@ -84,6 +84,13 @@ final class Results {
     return entry.answer.isEmpty() && child != null ? host.inputOf(child) : entry.answer;
   }
 
+  /** The answer to the first send of an effect that has lost it in its only repair, or else "". */
+  String firstAnswer(Entry entry) {
+    Entry.Result result = entry.result;
+    Position undone = result != null && result.operation() == Entry.NONE ? result.position() : null;
+    return undone != null && entry.listings.size() == 1 ? host.inputOf(undone) : "";
+  }
+
   /** Whether one's child can stand as the other's: it has the same key, and runs after it. */
   static boolean servesBoth(Entry giver, Entry taker) {
     Position child = child(giver);

@@ -149,6 +149,19 @@ final class Rounds {
     return state.get().abandonedThrough > 0;
   }
 
+  long abandonedThrough() {
+    return state.get().abandonedThrough;
+  }
+
+  /** The last pass of which a handover may have been taken here. */
+  long lastTakenPass() {
+    Round round = due();
+    if (round == null) {
+      return 2 * lastDone() + 1;
+    }
+    return round.step == Step.TAKE ? round.pass() : round.pass() - 1;
+  }
+
   long lastDone() {
     return state.get().lastDone;
   }

@@ -6,6 +6,7 @@ import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
+import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -78,7 +79,9 @@ public final class LeaderTerms {
     latest = staging.register(space, Tables.Terms.LATEST, Leader.CODEC, new Leader(NOBODY, null));
     predecessor = latest.get();
     long previous = Objects.requireNonNullElse(predecessor.previous, NOBODY);
-    ended.putLazily(predecessor.tenure, new End(staging.store().lastBatch(), issued, previous));
+    ended.putLazily(
+        predecessor.tenure,
+        new End(ValueFormat.lastLeadersBatch(staging.store()), issued, previous));
     own = Hashes.of(Hashes.of(0, term), now);
     latest.setLazily(new Leader(own, predecessor.tenure));
   }

@@ -4,6 +4,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
+import java.util.List;
 
 /**
  * One version for all the keyed values of a store: the numbers of spaces, the tags and keys in
@@ -24,6 +25,22 @@ public final class ValueFormat {
   /** Raises the store's format by one, in the batch that converts it. */
   public static void markConverted(Staging staging) {
     marker(staging).set(of(staging.store()) + 1);
+  }
+
+  /** Each batch of a conversion notes the one before the first of them, and itself. */
+  public static void noteStep(Staging staging) {
+    List<Long> span = List.of(lastLeadersBatch(staging.store()), staging.openBatch());
+    staging.put(Spaces.META, new byte[] {Tables.Meta.CONVERSION}, Codec.NUMBERS.encode(span));
+  }
+
+  /**
+   * A store's last batch, but for those that have converted it since. They have a later term, so
+   * they would seem to include all that the leader before them did.
+   */
+  public static long lastLeadersBatch(Store store) {
+    byte[] noted = store.get(Spaces.META, new byte[] {Tables.Meta.CONVERSION});
+    List<Long> span = noted == null ? List.of(0L, 0L) : Codec.NUMBERS.decode(noted);
+    return span.getLast() == store.lastBatch() ? span.getFirst() : store.lastBatch();
   }
 
   /** Refuses a store of a later format. A new store is marked by its first batch. */

@@ -3,6 +3,7 @@ package dev.unpick.core.upgrade;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.core.coordinator.StandingOrders;
+import dev.unpick.core.outbox.UnloggedHandovers;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Catalog;
@@ -35,8 +36,13 @@ public final class Upgrade {
             }
           });
 
-  /** The sixth format only adds to it. */
-  private static final List<Conversion> FROM_FIFTH = List.of();
+  private static final List<Conversion> FROM_FIFTH =
+      List.of(
+          (group, _, staging) -> {
+            if (group != Catalog.COORDINATOR) {
+              UnloggedHandovers.endHere(staging, group);
+            }
+          });
 
   private static final List<List<Conversion>> BY_FORMAT =
       List.of(FROM_FIRST, FROM_SECOND, FROM_THIRD, FROM_FOURTH, FROM_FIFTH);
@@ -62,6 +68,7 @@ public final class Upgrade {
   /** Adds the next step to the open batch. A format's last step raises the store's format. */
   public static void stage(int group, Catalog catalog, Staging staging) {
     long format = ValueFormat.of(staging.store());
+    ValueFormat.noteStep(staging);
     if (format == ValueFormat.FIRST && PublishedVerdicts.convertSome(group, staging)) {
       return;
     }
