@@ -37,12 +37,18 @@ final class LivePositions {
 
   Position at(long clock) {
     List<Lineage> all = lineages;
-    for (int index = all.size() - 1; index >= 0; index--) {
-      if (clock > all.get(index).afterClock) {
-        return Position.live(clock, partition, all.get(index).number);
+    int earlier = 0;
+    for (int later = all.size(); earlier < later; ) {
+      int middle = (earlier + later) >>> 1;
+      if (all.get(middle).afterClock < clock) {
+        earlier = middle + 1;
+      } else {
+        later = middle;
       }
     }
-    return Position.live(clock, partition);
+    return earlier == 0
+        ? Position.live(clock, partition)
+        : Position.live(clock, partition, all.get(earlier - 1).number);
   }
 
   /** Two histories that go on from one store cannot know of each other, so each draws a number. */
