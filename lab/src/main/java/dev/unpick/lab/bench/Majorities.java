@@ -10,11 +10,13 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ final class Majorities implements LoadGenerator.Listener {
   private static final long UNSAVED = -1;
 
   private record Answered(long dueMicros, long endedMicros, int partition, long clock) {}
+
+  /** A node from its kill until it was ready, in seconds since the order. */
+  record Restart(String node, double killed, double ready) {}
 
   private record Absence(String node, Span span) {}
 
@@ -71,6 +76,20 @@ final class Majorities implements LoadGenerator.Listener {
     }
     @Nullable Double p99 = count == 0 ? null : latencies.percentileMillis(during, 99);
     figures.put("live_p99_ms_with_majority", p99).put("writes_with_majority", count);
+    figures.put("restarts", restartsIn(during));
+  }
+
+  private List<Restart> restartsIn(Span during) {
+    LongToDoubleFunction seconds = micros -> new Span(during.fromMicros(), micros).seconds();
+    return absences.stream()
+        .map(
+            one ->
+                new Restart(
+                    one.node(),
+                    seconds.applyAsDouble(one.span().fromMicros()),
+                    seconds.applyAsDouble(one.span().toMicros())))
+        .sorted(Comparator.comparingDouble(Restart::killed))
+        .toList();
   }
 
   private static boolean hadMajorities(

@@ -14,6 +14,7 @@ import dev.unpick.terminal.Words;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -26,6 +27,12 @@ public final class RepairClock {
   /** A repair that shows no change for this long has hung, unless only providers are left. */
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
+  /** The repair as it was first seen in a second since the order. */
+  record Second(long second, long drafted, long published, List<RepairView.Holdup> holdingUp) {}
+
+  private static final int HOLDUPS_KEPT = 5;
+
+  private final List<Second> series = new ArrayList<>();
   private final Operator operator;
   private final Terminal terminal;
   private final long startMicros;
@@ -107,8 +114,21 @@ public final class RepairClock {
     return new Span(startMicros, settledMicros);
   }
 
+  List<Second> series() {
+    return List.copyOf(series);
+  }
+
   private void note() {
     long now = Span.nowMicros();
+    long second = (now - startMicros) / 1_000_000;
+    if (doneMicros == 0 && (series.isEmpty() || series.getLast().second() < second)) {
+      series.add(
+          new Second(
+              second,
+              RepairText.sum(view, Tally::actionCount),
+              RepairText.sum(view, Tally::published),
+              view.holdingUp().stream().limit(HOLDUPS_KEPT).toList()));
+    }
     if (blockedMicros == 0 && view.blockedMicros() != 0) {
       blockedMicros = now;
     }

@@ -166,7 +166,8 @@ public final class Trial implements AutoCloseable {
         .put("actions_repaired", RepairText.sum(repair, Tally::actionCount))
         .put("executions", RepairText.sum(repair, Tally::executions))
         .put("repair_messages", RepairText.sum(repair, Trial::messageCount))
-        .put("fences", repair.fences());
+        .put("fences", repair.fences())
+        .put("repair_series", clock.series());
     withMeters(finished -> finished.report(RepairText.sum(repair, Tally::actionCount), figures));
     reportLatency(generator, clock.untilDone(), whole);
     List<DecisionGroup> groups = bed.inspector().decisionGroups(DecisionFilter.OPEN);
