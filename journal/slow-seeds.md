@@ -20,3 +20,9 @@ It is not fixed. One partition has all the work, under endless traffic and slow 
 the replay covers one second of history in one second. Each repair must replay what arrived during the earlier ones, so they take 1.4, 13 and over 35 s. Wide fences hold the traffic back, and each does end.
 
 The bound is the speed of one key's replay, which also [refuses writes to a hot row](bugs/K46-rejections-wait.md). We did not find out which wait in that seed sets the speed.
+
+## 147: checks that read everything after each commit
+
+This seed of the quick run took nine minutes. It is another whose replay is hardly quicker than its endless traffic, so it has thousands of outside effects. Any change to the engine moves that to other seeds.
+But 85% of the time was the checks': `LimitsHold` and `StatusesOnlyMoveForward` read every listed effect after every commit, and at the end `ProviderCheck` parsed each question for each payload.
+They now look at the entries that a commit has changed, and find questions by their words. Listings of over 128 effects are still read whole now and then. The seed takes about 30 s on a busy machine.

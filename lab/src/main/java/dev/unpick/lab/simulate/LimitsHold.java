@@ -55,8 +55,9 @@ final class LimitsHold implements Checker {
   @Override
   public void committed(int partition, Batch batch) {
     views.clear();
+    List<EffectId> changed = ChangedEffects.in(partition, batch);
     for (RepairView repair : repairs.views()) {
-      followOwed(repair, partition);
+      followOwed(repair, changed);
       if (repair.needed() != null) {
         mostNeeded.merge(repair.id(), repair.total().outside(), Math::max);
       }
@@ -107,16 +108,13 @@ final class LimitsHold implements Checker {
   }
 
   /** One step settles both listings, so they must become compensated in the same commit. */
-  private void followOwed(RepairView repair, int partition) {
+  private void followOwed(RepairView repair, List<EffectId> changed) {
     if (repair.order() == 0) {
       owed.remove(repair.id());
       return;
     }
     Set<Listing> open = owed.computeIfAbsent(repair.id(), _ -> owedBefore(repair));
-    for (Listing each : List.copyOf(open)) {
-      if (isWatched && each.effect.action().partition() != partition) {
-        continue;
-      }
+    for (Listing each : isWatched ? among(open, changed) : List.copyOf(open)) {
       EffectViews there = viewsOf(each.effect.action().partition());
       EffectView earlier = there.find(each.repair, each.effect);
       EffectView own = there.find(repair.id(), each.effect);
@@ -132,6 +130,15 @@ final class LimitsHold implements Checker {
         }
       }
     }
+  }
+
+  private List<Listing> among(Set<Listing> open, List<EffectId> effects) {
+    return open.isEmpty()
+        ? List.of()
+        : effects.stream()
+            .flatMap(effect -> repairs.views().stream().map(it -> new Listing(it.id(), effect)))
+            .filter(open::contains)
+            .toList();
   }
 
   /** After a loss it begins to watch anew, and has not seen what went out before. */

@@ -1,22 +1,25 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.outbox.EffectView;
+import dev.unpick.core.outbox.EffectViews;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Batch;
-import dev.unpick.model.store.Spaces;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Promise 4, outside. After every commit, no listed effect has fallen in rank or been dropped. */
 final class StatusesOnlyMoveForward implements Checker {
+  /** Longer listings are read whole only now and then. What a commit changes always is. */
+  private static final int READS_PER_COMMIT = 128;
+
+  private final Map<Integer, Integer> credit = new HashMap<>();
   private final MemoryCluster cluster;
   private final Repairs repairs;
 
@@ -30,21 +33,35 @@ final class StatusesOnlyMoveForward implements Checker {
 
   @Override
   public void committed(int partition, Batch batch) {
-    if (repairs.all().isEmpty()
-        || batch.puts().stream().noneMatch(put -> put.space() == Spaces.OUTBOX)) {
+    List<EffectId> changed = ChangedEffects.in(partition, batch);
+    if (repairs.all().isEmpty() || changed.isEmpty()) {
       return;
     }
-    Outbox outbox = Outbox.reading(cluster.group(partition).store(), cluster.catalog(), partition);
-    var now = new HashMap<List<Object>, EffectView>();
+    EffectViews views =
+        Outbox.reading(cluster.group(partition).store(), cluster.catalog(), partition).views();
+    Map<List<Object>, EffectView> known = listed.computeIfAbsent(partition, _ -> new HashMap<>());
+    if (credit.merge(partition, READS_PER_COMMIT, Integer::sum) >= known.size()) {
+      credit.put(partition, 0);
+      var now = new HashMap<List<Object>, EffectView>();
+      for (RepairView repair : repairs.views()) {
+        views
+            .listed(repair.id(), null, Integer.MAX_VALUE)
+            .forEach(view -> now.put(List.of(repair.id(), view.id()), view));
+      }
+      listed.put(partition, now);
+      known.forEach((key, before) -> check(before, now.get(key)));
+      return;
+    }
     for (RepairView repair : repairs.views()) {
-      // An effect that a repair changes again after a loss is listed again, behind the first.
-      var rows = new HashMap<EffectId, Integer>();
-      for (EffectView view : outbox.views().listed(repair.id(), null, Integer.MAX_VALUE)) {
-        now.put(List.of(repair.id(), view.id(), rows.merge(view.id(), 1, Integer::sum)), view);
+      for (EffectId id : changed) {
+        List<Object> key = List.of(repair.id(), id);
+        EffectView after = views.find(repair.id(), id);
+        EffectView before = after == null ? known.remove(key) : known.put(key, after);
+        if (before != null) {
+          check(before, after);
+        }
       }
     }
-    Objects.requireNonNullElse(listed.put(partition, now), Map.<List<Object>, EffectView>of())
-        .forEach((key, before) -> check(before, now.get(key)));
   }
 
   private void check(EffectView before, @Nullable EffectView after) {

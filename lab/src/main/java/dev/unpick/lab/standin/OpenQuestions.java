@@ -81,11 +81,6 @@ final class OpenQuestions {
     return is(kind, question.sent(), payload);
   }
 
-  /** Whether a question says that this payload should stand. */
-  static boolean wants(EffectView question, EffectKind<?> kind, String payload) {
-    return is(kind, question.right(), payload);
-  }
-
   /** Whether it states what its receiver holds as a fact. */
   static boolean isSure(EffectView question) {
     return switch (question.cause()) {

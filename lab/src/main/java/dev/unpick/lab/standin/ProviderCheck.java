@@ -11,6 +11,7 @@ import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,7 +19,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -214,7 +217,8 @@ final class ProviderCheck {
       List<String> tokens = account.courses.stream().map(course -> course.id.token()).toList();
       var warnings = new ArrayList<EffectView>();
       tokens.forEach(token -> warnings.addAll(questions.about(token)));
-      var wishes = new ArrayList<>(warnings);
+      Map<Object, Queue<EffectView>> shown = byWords(account, warnings, EffectView::sent);
+      Map<Object, Queue<EffectView>> wishes = byWords(account, warnings, EffectView::right);
       long spareTooMany = tokens.stream().mapToLong(questions::settled).sum();
       long spareTooFew = spareTooMany;
       List<String> lost = withLostChanges(account);
@@ -223,13 +227,13 @@ final class ProviderCheck {
         long forgotten = questions.lost(lost, LostChange::after, account.kind, item.payload);
         long takenBack = questions.lost(lost, LostChange::before, account.kind, item.payload);
         for (long n = item.wanted + forgotten; n < item.held; n++) {
-          if (!use(warnings, it -> OpenQuestions.shows(it, account.kind, item.payload))) {
+          EffectView warning = take(shown, account, item);
+          if (warning == null || !warnings.remove(warning)) {
             unshown.add(item);
           }
         }
         for (long n = item.held + takenBack; n < item.wanted; n++) {
-          if (!use(wishes, it -> OpenQuestions.wants(it, account.kind, item.payload))
-              && spareTooFew-- <= 0) {
+          if (take(wishes, account, item) == null && spareTooFew-- <= 0) {
             findings.missing(
                 "An effect should stand and does not", account.name + " " + item.payload);
           }
@@ -244,6 +248,33 @@ final class ProviderCheck {
         account.courses.forEach(this::claimReplaced);
       }
     }
+  }
+
+  private static Map<Object, Queue<EffectView>> byWords(
+      Account account, List<EffectView> all, Function<EffectView, @Nullable String> side) {
+    var found = new HashMap<Object, Queue<EffectView>>();
+    for (EffectView question : all) {
+      String payload = side.apply(question);
+      if (payload != null) {
+        found.computeIfAbsent(wordsOf(account, payload), _ -> new ArrayDeque<>()).add(question);
+      }
+    }
+    return found;
+  }
+
+  /** A question may show a payload of the kind that its effect had before a deployment. */
+  private static Object wordsOf(Account account, String payload) {
+    try {
+      return Payloads.words(account.kind, payload);
+    } catch (IllegalArgumentException _) {
+      return payload;
+    }
+  }
+
+  private static @Nullable EffectView take(
+      Map<Object, Queue<EffectView>> byWords, Account account, Item item) {
+    Queue<EffectView> left = byWords.get(wordsOf(account, item.payload));
+    return left == null ? null : left.poll();
   }
 
   private List<String> withLostChanges(Account account) {
