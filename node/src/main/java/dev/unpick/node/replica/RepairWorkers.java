@@ -28,7 +28,7 @@ final class RepairWorkers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RepairWorkers.class);
 
   private static final int LEAST_THREADS = 3;
-  private static final int LOW_PRIORITY_MULTIPLE = 4;
+  private static final int SHARED_CORES_MULTIPLE = 4;
 
   /** What a job that needs no room of its own may hold, with what it was given. */
   private static final long BYTES_PER_JOB = 2 * Quota.PAGE_BYTES;
@@ -53,7 +53,9 @@ final class RepairWorkers implements AutoCloseable {
 
     private void run() {
       IS_WORKER.set(true);
-      LowPriority.enter();
+      if (!sharesCores) {
+        LowPriority.enter();
+      }
       try {
         for (Job job; !replaced && (job = take(added)) != null; ) {
           group = job.group;
@@ -92,20 +94,23 @@ final class RepairWorkers implements AutoCloseable {
   private final AtomicInteger favoured = new AtomicInteger();
 
   private final int size;
+  private final boolean sharesCores;
   private boolean started;
   private boolean closed;
 
   /**
    * Replicas, collections and compactions need about as many cores again as the jobs do. A budget
    * cannot see which cores other nodes leave idle, so where they share them, jobs get a larger one.
-   * They run at a low priority.
+   * There they keep the usual priority too: among a hundred threads that wait for cores, a low one
+   * starves a job, and with it every thread that waits for that job to reach a safepoint.
    */
   RepairWorkers(int cores, boolean sharesCores, HeapRoom room) {
     this.room = room;
+    this.sharesCores = sharesCores;
     size = Math.max(LEAST_THREADS, cores / 2);
     budget =
         new RepairBudget(
-            size, sharesCores ? LOW_PRIORITY_MULTIPLE * cores : cores, System.nanoTime());
+            size, sharesCores ? SHARED_CORES_MULTIPLE * cores : cores, System.nanoTime());
   }
 
   RepairBudget budget() {
