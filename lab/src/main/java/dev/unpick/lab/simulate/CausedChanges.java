@@ -10,12 +10,15 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Store;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Counts from history alone the outside effects that may be charged to a repair: those that it, its
@@ -27,6 +30,8 @@ public final class CausedChanges {
   private final Set<String> changedEffects = new HashSet<>();
   private final Set<Position> causedActions = new HashSet<>();
   private final Map<Position, Action> revisedActions = new HashMap<>();
+  private final Map<List<String>, Set<EffectId>> changedUnder = new HashMap<>();
+  private final List<Set<List<String>>> readdressed = new ArrayList<>();
   private long count;
 
   private CausedChanges() {}
@@ -42,7 +47,23 @@ public final class CausedChanges {
       }
     }
     history.forEach((at, entry) -> caused.add(new ActionId(entry.getKey(), at), entry.getValue()));
-    return caused.count;
+    return caused.count + caused.splitMoves();
+  }
+
+  /**
+   * An effect that gets another kind or reference takes two steps. If another effect has changed
+   * under the old or the new one, it can take over one step, which then counts by itself.
+   */
+  private long splitMoves() {
+    return readdressed.stream()
+        .filter(both -> both.stream().anyMatch(it -> changedUnder.getOrDefault(it, Set.of()).size() > 1))
+        .count();
+  }
+
+  private static Set<List<String>> addressesOf(LostRevisions.Change change) {
+    return Stream.concat(Stream.ofNullable(change.before()), Stream.ofNullable(change.after()))
+        .map(effect -> List.of(effect.kind(), effect.reference()))
+        .collect(Collectors.toSet());
   }
 
   private void include(long id, List<RepairView> all) {
@@ -73,9 +94,16 @@ public final class CausedChanges {
     if (action.revisions().stream().anyMatch(it -> repairs.contains(it.repair()))) {
       revisedActions.put(id.position(), action.action());
     }
-    LostRevisions.changesOf(id, action).stream()
-        .filter(it -> repairs.contains(it.repair()))
-        .forEach(it -> addChange(it.id()));
+    for (LostRevisions.Change change : LostRevisions.changesOf(id, action)) {
+      Set<List<String>> addresses = addressesOf(change);
+      addresses.forEach(it -> changedUnder.computeIfAbsent(it, _ -> new HashSet<>()).add(change.id()));
+      if (repairs.contains(change.repair())) {
+        addChange(change.id());
+        if (addresses.size() == 2) {
+          readdressed.add(addresses);
+        }
+      }
+    }
   }
 
   private void addChange(EffectId effect) {

@@ -88,7 +88,7 @@ final class OrdersInForce {
 
   /** Call it when a repair begins to publish, when its rulings then change, and when it ends. */
   void note(RepairView repair) {
-    if (repair.orders().stream().anyMatch(it -> it.command().equals("lost"))) {
+    if (onlyRecallsALostOne(repair)) {
       return;
     }
     if (repair.state() == RepairView.State.DISCARDED) {
@@ -104,6 +104,15 @@ final class OrdersInForce {
                         && it.view.createdMicros() == repair.createdMicros()
                         && verdicts.containsAll(it.verdicts))));
     published.add(new Published(repair, verdicts, false));
+  }
+
+  /** One that the lost history had discarded counts as new, once somebody applies it again. */
+  private boolean onlyRecallsALostOne(RepairView repair) {
+    List<String> commands = repair.orders().stream().map(RepairView.Order::command).toList();
+    int lost = commands.lastIndexOf("lost");
+    return lost >= 0
+        && (commands.lastIndexOf("apply") < lost
+            || published.stream().anyMatch(it -> it.lost && it.view.id() == repair.id()));
   }
 
   void wentBack(int group) {

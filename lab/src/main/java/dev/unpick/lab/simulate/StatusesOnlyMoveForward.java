@@ -8,6 +8,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Batch;
 import dev.unpick.testkit.MemoryCluster;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,10 @@ final class StatusesOnlyMoveForward implements Checker {
   private final MemoryCluster cluster;
   private final Repairs repairs;
 
-  /** By partition, then by repair and effect. */
-  private final Map<Integer, Map<List<Object>, EffectView>> listed = new HashMap<>();
+  /** By partition. An effect that a repair changes again after a loss has a further line. */
+  private final Map<Integer, Map<Listed, List<EffectView>>> listed = new HashMap<>();
+
+  private record Listed(long repair, EffectId effect) {}
 
   StatusesOnlyMoveForward(MemoryCluster cluster, Repairs repairs) {
     this.cluster = cluster;
@@ -39,29 +42,54 @@ final class StatusesOnlyMoveForward implements Checker {
     }
     EffectViews views =
         Outbox.reading(cluster.group(partition).store(), cluster.catalog(), partition).views();
-    Map<List<Object>, EffectView> known = listed.computeIfAbsent(partition, _ -> new HashMap<>());
-    if (credit.merge(partition, READS_PER_COMMIT, Integer::sum) >= known.size()) {
+    Map<Listed, List<EffectView>> known = listed.computeIfAbsent(partition, _ -> new HashMap<>());
+    if (credit.merge(partition, READS_PER_COMMIT, Integer::sum) >= known.size()
+        || !followLastLines(known, changed, views)) {
       credit.put(partition, 0);
-      var now = new HashMap<List<Object>, EffectView>();
-      for (RepairView repair : repairs.views()) {
-        views
-            .listed(repair.id(), null, Integer.MAX_VALUE)
-            .forEach(view -> now.put(List.of(repair.id(), view.id()), view));
-      }
-      listed.put(partition, now);
-      known.forEach((key, before) -> check(before, now.get(key)));
-      return;
+      listed.put(partition, checkAll(known, views));
     }
+  }
+
+  /** False if one has done anything but rise. Only the whole listing tells a fall from a new line. */
+  private boolean followLastLines(
+      Map<Listed, List<EffectView>> known, List<EffectId> changed, EffectViews views) {
     for (RepairView repair : repairs.views()) {
       for (EffectId id : changed) {
-        List<Object> key = List.of(repair.id(), id);
+        var key = new Listed(repair.id(), id);
         EffectView after = views.find(repair.id(), id);
-        EffectView before = after == null ? known.remove(key) : known.put(key, after);
-        if (before != null) {
-          check(before, after);
+        List<EffectView> lines = known.get(key);
+        if (lines != null && after != null && follows(lines.getLast(), after)) {
+          lines.set(lines.size() - 1, after);
+        } else if (lines != null) {
+          return false;
+        } else if (after != null) {
+          known.put(key, new ArrayList<>(List.of(after)));
         }
       }
     }
+    return true;
+  }
+
+  private Map<Listed, List<EffectView>> checkAll(
+      Map<Listed, List<EffectView>> known, EffectViews views) {
+    var now = new HashMap<Listed, List<EffectView>>();
+    for (RepairView repair : repairs.views()) {
+      for (EffectView view : views.listed(repair.id(), null, Integer.MAX_VALUE)) {
+        now.computeIfAbsent(new Listed(repair.id(), view.id()), _ -> new ArrayList<>()).add(view);
+      }
+    }
+    known.forEach(
+        (key, before) -> {
+          List<EffectView> after = now.getOrDefault(key, List.of());
+          for (int line = 0; line < before.size(); line++) {
+            check(before.get(line), line < after.size() ? after.get(line) : null);
+          }
+        });
+    return now;
+  }
+
+  private static boolean follows(EffectView before, EffectView after) {
+    return after.status() == before.status() || after.status().rank() > before.status().rank();
   }
 
   private void check(EffectView before, @Nullable EffectView after) {
@@ -70,7 +98,7 @@ final class StatusesOnlyMoveForward implements Checker {
     require(
         after == null
             ? isFinal && age > TimeUnit.MICROSECONDS.convert(cluster.settings().retention())
-            : after.status() == before.status() || after.status().rank() > before.status().rank(),
+            : follows(before, after),
         () -> before + " became " + after);
   }
 }
