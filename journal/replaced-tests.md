@@ -366,3 +366,25 @@ All its tests now read the committed books, and none counts runs. That one deman
 |---|---|---|
 | `StatusesOnlyMoveForward` | It follows each line of a listing, since an effect that a repair changes again after a loss now has a second one | No line may fall or vanish, as before |
 | `CompensationTest.aRepairThatPublishesAgain…` | It demands that the first line stays `undone` | It had demanded the fall to `pending` |
+
+## A second reading, after 2059eb325
+
+By a model that wrote none of the product. Verdicts in bold are open.
+
+| Test | Verdict |
+|---|---|
+| `ChosenHistoryTest` | Stricter. A second refund would leave -500, and the loser's books are asserted again |
+| Oracle: `View.differences` | Right by the rule of relapses: what a scan finds is not its first row's existence. The engine changed alike, and `RelapseTest` asserts the value without either |
+| `ReplacedLeaderTest`, `Setbacks` | Stricter. Colliding tails are no longer left out |
+| `DoubtPassesOnTest` | As strict. The old assertions stand in the second case |
+| `LifecycleTest`, `LateDraftTest`, `ParentsTest`, `TrapsTest` | Expected failures pass |
+| `CompensationTest` | Stricter. It had demanded a fall |
+| `StatusesOnlyMoveForward` | Following each line is as strict. The change that made it cheaper dropped that again, so a second line hid the first. Mended |
+| `LimitsHold`, `ProviderCheck`, made cheaper | As strict. A settlement that they miss only lowers an allowance |
+
+The reader changed two checks itself:
+
+| Check | Why it was wrong | Now |
+|---|---|---|
+| `OrdersInForce` | It ignored every repair with the order `lost`. In seed 223831168323 of `--restarts` a resume lost a repair's stop, and the operator applied it again | Such a repair counts, so the oracle demands its amendments |
+| `CausedChanges` | In seed 112641028549 a posting got another reference, and another action's posting took over the reversal. That is two moves | It counts twice, but only if another effect has changed under one of the two references |

@@ -56,7 +56,9 @@ public final class CausedChanges {
    */
   private long splitMoves() {
     return readdressed.stream()
-        .filter(both -> both.stream().anyMatch(it -> changedUnder.getOrDefault(it, Set.of()).size() > 1))
+        .filter(
+            both ->
+                both.stream().anyMatch(it -> changedUnder.getOrDefault(it, Set.of()).size() > 1))
         .count();
   }
 
@@ -96,7 +98,8 @@ public final class CausedChanges {
     }
     for (LostRevisions.Change change : LostRevisions.changesOf(id, action)) {
       Set<List<String>> addresses = addressesOf(change);
-      addresses.forEach(it -> changedUnder.computeIfAbsent(it, _ -> new HashSet<>()).add(change.id()));
+      addresses.forEach(
+          it -> changedUnder.computeIfAbsent(it, _ -> new HashSet<>()).add(change.id()));
       if (repairs.contains(change.repair())) {
         addChange(change.id());
         if (addresses.size() == 2) {

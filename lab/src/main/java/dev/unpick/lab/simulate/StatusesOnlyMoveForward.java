@@ -50,7 +50,9 @@ final class StatusesOnlyMoveForward implements Checker {
     }
   }
 
-  /** False if one has done anything but rise. Only the whole listing tells a fall from a new line. */
+  /**
+   * False if one has done anything but rise. Only the whole listing tells a fall from a new line.
+   */
   private boolean followLastLines(
       Map<Listed, List<EffectView>> known, List<EffectId> changed, EffectViews views) {
     for (RepairView repair : repairs.views()) {
