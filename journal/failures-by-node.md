@@ -25,7 +25,8 @@ A request to that node fails at once as undelivered, unless a third node can rea
 | Option | Outcome |
 |---|---|
 | The spike's way, in which guesses at leaders pass over silent nodes | By reading: it never uses a detour, so one broken link would cut a live leader off |
-| Give up forwarded commands too | Not done. A pause of half a second would leave their outcomes unknown. They wait up to 3 s, as before, and the Java client goes to the new leader by itself |
+| Give up forwarded commands too | Not done. A pause of half a second would leave their outcomes unknown |
+| Send forwarded reads, and writes with a key, to the next leader | Done later (`RouterTest`). The key settles the doubt. A refusal that comes before the key is looked at is reported as an unknown outcome, as in the client. Other commands wait up to 3 s |
 | Tell a pause from a dead machine by the kernel's acknowledgements | Not built. A frozen process acknowledges too, and so does a proxy |
 | Pulses where nodes share cores | Not done. Threads there wait five times as long as they run, and 150 nodes would ping each other |
 

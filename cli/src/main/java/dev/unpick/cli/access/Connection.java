@@ -14,7 +14,8 @@ import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
-import dev.unpick.node.upgrade.LastSwitch;
+import dev.unpick.node.local.LocalCluster;
+import java.util.function.BooleanSupplier;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Words;
 import java.net.URI;
@@ -37,7 +38,7 @@ public record Connection(UnpickClient client, String token, Set<String> missing)
   /** Long enough for a large import or a long watch. It never leaves this process's requests. */
   private static final Duration OWN_TOKEN_LIFETIME = Duration.ofHours(24);
 
-  private static final Duration SWITCH_PATIENCE = Duration.ofMinutes(1);
+  private static final Duration START_PATIENCE = Duration.ofSeconds(20);
 
   /** With a token made from the cluster's keys, for a principal or else for the user. */
   public static Connection asOperator(Cluster cluster, @Nullable String principal) {
@@ -48,23 +49,26 @@ public record Connection(UnpickClient client, String token, Set<String> missing)
             .mint(Identity.of(name, Role.OPERATOR, OWN_TOKEN_LIFETIME)));
   }
 
-  /**
-   * In an upgrade no node listens for a while, so it waits if one here has just begun to switch.
-   */
   static Connection open(Cluster cluster, String token) {
     Path authority = cluster.tls() ? cluster.authority() : null;
-    try {
-      return open(cluster.urls(), authority, token);
-    } catch (CommandFailure silence) {
-      if (cluster.nodes().stream().noneMatch(it -> LastSwitch.isWithin(SWITCH_PATIENCE, it))) {
-        throw silence;
-      }
-      return open(cluster.urls(), authority, token, SWITCH_PATIENCE);
-    }
+    return open(cluster.urls(), authority, token, () -> LocalCluster.isDown(cluster));
   }
 
   static Connection open(List<URI> urls, @Nullable Path authority, String token) {
-    return open(urls, authority, token, Duration.ZERO);
+    return open(urls, authority, token, () -> false);
+  }
+
+  /** Nodes that do not answer may all be starting, as in an upgrade, unless it is known better. */
+  private static Connection open(
+      List<URI> urls, @Nullable Path authority, String token, BooleanSupplier isDown) {
+    try {
+      return open(urls, authority, token, Duration.ZERO);
+    } catch (CommandFailure silence) {
+      if (String.valueOf(silence.getMessage()).contains("its certificate") || isDown.getAsBoolean()) {
+        throw silence;
+      }
+      return open(urls, authority, token, START_PATIENCE);
+    }
   }
 
   private static Connection open(

@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       PeakSeason.class,
       Heal.class,
       Zone.class,
+      UpgradeScenario.class,
       BackupScenario.class,
       Noisy.class,
       DayOfKeys.class,

@@ -31,6 +31,11 @@ enum Fault {
   SERVICE_DOWN(2, Reach.MAJORITY, Strike::takeServiceDown),
   /** {@link Nemesis} brings it to every partition of a service, and checks what goes on. */
   LONG_OUTAGE(3, Reach.SERVICE, Strike::takeServiceDown),
+  /**
+   * {@link Nemesis} brings it at most once, and kills a node at some stage of it. It is drawn only
+   * if it is named, since its checks take half of a usual run. See journal/coordinated-restart.md.
+   */
+  UPGRADE(10, Reach.CLUSTER, Strike::kill),
   BLACKOUT(2, Reach.MAJORITY, Strike::cutAllPower),
   GONE_FOR_GOOD(1, Reach.MAJORITY, Strike::resumeWithout),
   DELAY_AND_LOSS(2, Reach.WEATHER, Strike::degradeLinks),
@@ -49,6 +54,8 @@ enum Fault {
     MAJORITY,
     /** All of one service and no other, which takes a process for each replica. */
     SERVICE,
+    /** Every node at once. */
+    CLUSTER,
     /** Only speed or the right time, so it can come on top of any other fault. */
     WEATHER
   }

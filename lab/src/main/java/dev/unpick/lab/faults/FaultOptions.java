@@ -5,6 +5,7 @@ import dev.unpick.lab.bench.Shape;
 import dev.unpick.lab.bench.SiteOptions;
 import dev.unpick.terminal.CommandFailure;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,7 @@ final class FaultOptions {
       paramLabel = "FAULT",
       split = ",",
       description = "Draw only from these: ${COMPLETION-CANDIDATES}.")
-  List<Fault> only = List.of(Fault.values());
+  List<Fault> only = List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.UPGRADE)));
 
   @Option(names = "--except", paramLabel = "FAULT", split = ",", description = "Leave these out.")
   List<Fault> except = List.of();

@@ -8,6 +8,10 @@ import dev.unpick.node.local.LocalNode;
 import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.replication.disk.Mark;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import dev.unpick.client.wire.NodeList;
+import dev.unpick.lab.bench.NextBuild;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class Machines implements AutoCloseable {
   private static final int MOST_TORN_BYTES = 512;
 
+  private static final Duration UPGRADE_PATIENCE = Duration.ofMinutes(5);
+  private static final List<String> UPGRADE_STAGES = List.of("checking", "resting", "switching", "done");
+
+  private final Testbed bed;
   private final LocalCluster nodes;
   private final Logbook logbook;
   private final Network network;
@@ -31,8 +39,10 @@ final class Machines implements AutoCloseable {
   private final @Nullable Shim shim;
   private final Set<NodeSpec> running = ConcurrentHashMap.newKeySet();
   private final Set<Integer> blackedOut = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable NextBuild upgradedTo;
 
   Machines(Testbed bed, Logbook logbook) throws IOException, InterruptedException {
+    this.bed = bed;
     this.nodes = bed.nodes();
     this.logbook = logbook;
     this.network = new Network(bed.cluster());
@@ -64,11 +74,44 @@ final class Machines implements AutoCloseable {
             builder -> {
               List<String> command = builder.command();
               command.set(command.lastIndexOf(node.name()) - 1, topology.fileOf(node).toString());
+              NextBuild build = upgradedTo;
+              if (build != null) {
+                build.runBy(command);
+              }
               if (shim != null) {
                 shim.preload(node, builder);
               }
             });
     running.add(node);
+  }
+
+  boolean isUpgraded() {
+    return upgradedTo != null;
+  }
+
+  /** Has all nodes switch to another build. One is killed at some stage, and started as before. */
+  void upgrade(RandomGenerator random) throws IOException {
+    NextBuild build = NextBuild.install(bed);
+    build.order(bed.operator());
+    String stage = Loops.pick(UPGRADE_STAGES, random);
+    awaitUpgrade(stage);
+    NodeSpec victim = Loops.pick(List.copyOf(running), random);
+    logbook.note("Killing " + victim.name() + " at the stage " + stage);
+    kill(victim);
+    start(victim);
+    awaitUpgrade(UPGRADE_STAGES.getLast());
+    upgradedTo = build;
+  }
+
+  private void awaitUpgrade(String stage) {
+    BooleanSupplier isReached =
+        () -> {
+          NodeList.Upgrade now = NextBuild.progress(bed.operator());
+          return now != null && UPGRADE_STAGES.indexOf(now.stage()) >= UPGRADE_STAGES.indexOf(stage);
+        };
+    if (!Loops.await(isReached, UPGRADE_PATIENCE)) {
+      logbook.violation(Violation.HANGS, "No upgrade: " + NextBuild.progress(bed.operator()));
+    }
   }
 
   void kill(NodeSpec node) {

@@ -133,10 +133,14 @@ final class Nemesis {
   }
 
   private void strike(Fault fault, SplittableRandom random) throws IOException {
-    if (fault.reach == Fault.Reach.SERVICE) {
+    if (fault.reach == Fault.Reach.SERVICE || fault.reach == Fault.Reach.CLUSTER) {
       if (layout.writeLock().tryLock()) {
         try {
-          takeWholeService(random);
+          if (fault == Fault.UPGRADE) {
+            upgrade(random);
+          } else {
+            takeWholeService(random);
+          }
         } finally {
           layout.writeLock().unlock();
         }
@@ -164,10 +168,7 @@ final class Nemesis {
   /** The other groups are spared during the check, and then fair game until it is back. */
   private void takeWholeService(SplittableRandom random) {
     List<GroupSpec> all = targets;
-    for (GroupSpec group : all) {
-      Loops.await(() -> hasHung() || claim(List.of(group)), CLAIM_PATIENCE);
-    }
-    if (hasHung()) {
+    if (!claimEach(all)) {
       return;
     }
     String service =
@@ -186,6 +187,28 @@ final class Nemesis {
       health.endOutage(down);
       release(down);
     }
+  }
+
+  private void upgrade(SplittableRandom random) throws IOException {
+    List<GroupSpec> all = targets;
+    if (machines.isUpgraded() || !claimEach(all)) {
+      return;
+    }
+    count(Fault.UPGRADE.toString(), Fault.UPGRADE + " of every node");
+    health.beginOutage(all);
+    machines.upgrade(random);
+    if (health.awaitWhole(all)) {
+      logbook.note("Recovered from the upgrade");
+      health.endOutage(all);
+      release(all);
+    }
+  }
+
+  private boolean claimEach(List<GroupSpec> groups) {
+    for (GroupSpec group : groups) {
+      Loops.await(() -> hasHung() || claim(List.of(group)), CLAIM_PATIENCE);
+    }
+    return !hasHung();
   }
 
   private boolean hasHung() {

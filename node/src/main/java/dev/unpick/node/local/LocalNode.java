@@ -74,11 +74,7 @@ public final class LocalNode {
     try {
       return ProcessHandle.of(Long.parseLong(Files.readString(pidFile, ISO_8859_1).strip()))
           .filter(
-              process -> {
-                String line = process.info().commandLine().orElse("");
-                return NodeCommandLine.markers(cluster, spec).stream()
-                    .anyMatch(marker -> line.contains(marker + " "));
-              });
+              process -> NodeCommandLine.runs(process.info().commandLine().orElse(""), cluster, spec));
     } catch (NoSuchFileException | NumberFormatException none) {
       return Optional.empty();
     } catch (IOException e) {

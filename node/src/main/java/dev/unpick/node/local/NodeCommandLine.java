@@ -62,6 +62,10 @@ public final class NodeCommandLine {
         "-Dunpick.data=" + node.data(), "-Dunpick.node=" + cluster.file().resolve(node.name()));
   }
 
+  static boolean runs(String line, Cluster cluster, NodeSpec node) {
+    return markers(cluster, node).stream().anyMatch(marker -> line.contains(marker + " "));
+  }
+
   static String java() {
     return Path.of(System.getProperty("java.home"), "bin", "java").toString();
   }

@@ -16,6 +16,9 @@ import dev.unpick.replication.link.Links;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.CancellationException;
+import dev.unpick.model.api.Query;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +32,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes commands to their group's leader and brings back the replies. It tries again only when no
- * machine can have seen them, so it never runs a command twice.
+ * Takes commands to their group's leader and brings back the replies. It tries again when no
+ * machine can have seen them, and when their leader goes silent and a repeat does no harm.
  */
 public final class Router implements Links.Service {
   /** For each group, so that one without a leader cannot crowd out the others. */
@@ -44,6 +47,7 @@ public final class Router implements Links.Service {
   private static final Duration FIND_LEADER_LIMIT = Duration.ofSeconds(3);
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(12);
   private static final long MAX_RETRY_MILLIS = 40;
+  private static final String MAY_RUN = "The command may still take effect.";
 
   record Forward(int group, List<Command> commands) {}
 
@@ -55,12 +59,37 @@ public final class Router implements Links.Service {
   private final Executor workers;
   private final Map<Integer, AtomicInteger> travelling = new ConcurrentHashMap<>();
   private final AtomicLong undecodedBytes = new AtomicLong();
+
+  /** The requests that can be repeated, and the node that each waits for. */
+  private final Map<CompletableFuture<byte[]>, String> repeatable = new ConcurrentHashMap<>();
+
   private volatile boolean closed;
 
   public Router(Detours links, Leaders leaders, Executor workers) {
     this.links = links;
     this.leaders = leaders;
     this.workers = workers;
+    links.onSilence(this::stopWaitingFor);
+  }
+
+  private void stopWaitingFor(String silent) {
+    repeatable.forEach(
+        (request, node) -> {
+          if (node.equals(silent)) {
+            workers.execute(() -> request.cancel(false));
+          }
+        });
+  }
+
+  /** A posting's sender has to know of each attempt that may have run. */
+  private static boolean isRepeatable(Command command) {
+    return switch (command) {
+      case Command.Invoke invoke when invoke.posting() != null -> false;
+      case Command.Invoke invoke when invoke.query() -> true;
+      case Command.Write write -> !write.idempotencyKey().isEmpty();
+      case Command.Get _, Command.CheckReceipt _, Command.Vouch _, Query _ -> true;
+      default -> false;
+    };
   }
 
   /** One reply for each command. The result never fails. */
@@ -147,6 +176,7 @@ public final class Router implements Links.Service {
     private final long deadlineNanos = System.nanoTime() + FIND_LEADER_LIMIT.toNanos();
     private byte @Nullable [] encoded;
     private int attempts;
+    private boolean mayHaveRun;
 
     Trip(Forward forward) {
       this.forward = forward;
@@ -165,7 +195,7 @@ public final class Router implements Links.Service {
                       retry(node, answer.hint());
                     } else {
                       leaders.confirm(forward.group(), node);
-                      result.complete(answer.replies());
+                      result.complete(mayHaveRun ? inDoubt(answer.replies()) : answer.replies());
                     }
                   });
     }
@@ -177,27 +207,43 @@ public final class Router implements Links.Service {
       if (encoded == null) {
         encoded = encode(forward);
       }
-      return links
-          .request(node, Lane.COMMANDS, encoded, ANSWER_LIMIT)
-          .thenApplyAsync(bytes -> decode(bytes, Answer.class), workers);
+      CompletableFuture<byte[]> request = links.request(node, Lane.COMMANDS, encoded, ANSWER_LIMIT);
+      if (forward.commands().stream().allMatch(Router::isRepeatable)) {
+        repeatable.put(request, node);
+        var _ = request.whenComplete((_, _) -> repeatable.remove(request));
+      }
+      return request.thenApplyAsync(bytes -> decode(bytes, Answer.class), workers);
+    }
+
+    /** A refusal that has not looked at a write's key says nothing of the earlier attempt. */
+    private List<Reply> inDoubt(List<Reply> replies) {
+      var told = new ArrayList<>(replies);
+      for (int index = 0; index < told.size(); index++) {
+        if (forward.commands().get(index) instanceof Command.Write
+            && told.get(index) instanceof Reply.Refused refusal
+            && refusal.problem().mayPrecedeKey()) {
+          told.set(index, Reply.refuse(Problem.UNAVAILABLE, "The leader went silent. " + MAY_RUN));
+        }
+      }
+      return told;
     }
 
     private void failed(String node, Throwable error) {
       if (error instanceof LinkException link && !link.maybeDelivered()) {
         retry(node, "");
+      } else if (error instanceof CancellationException) {
+        mayHaveRun = true;
+        retry(node, "");
       } else {
         leaders.miss(forward.group(), node, "");
-        giveUp(
-            "The leader did not answer ("
-                + error.getMessage()
-                + "). The command may still take effect.");
+        giveUp("The leader did not answer (" + error.getMessage() + "). " + MAY_RUN);
       }
     }
 
     private void retry(String missed, String hint) {
       leaders.miss(forward.group(), missed, hint);
       if (closed || System.nanoTime() - deadlineNanos > 0) {
-        giveUp("The partition has no leader that this node can reach. Nothing was done.");
+        giveUp("The partition has no leader that this node can reach. " + (mayHaveRun ? MAY_RUN : "Nothing was done."));
       } else {
         long delay = Math.min(MAX_RETRY_MILLIS, 2L * attempts++);
         CompletableFuture.delayedExecutor(delay, TimeUnit.MILLISECONDS, workers)

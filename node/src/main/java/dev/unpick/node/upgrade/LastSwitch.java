@@ -37,12 +37,6 @@ public record LastSwitch(long serial, String build, List<String> replaced) {
     }
   }
 
-  /** Whether a node on this machine has begun to switch within some time. */
-  public static boolean isWithin(Duration time, NodeSpec node) {
-    long saved = node.data().resolve(FILE).toFile().lastModified();
-    return System.currentTimeMillis() - saved < time.toMillis();
-  }
-
   static void save(Path data, Upgrade upgrade, String digest) throws IOException {
     List<String> replaced =
         Stream.concat(

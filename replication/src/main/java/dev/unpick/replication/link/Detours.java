@@ -60,6 +60,11 @@ public final class Detours {
     return links.self();
   }
 
+  /** Has the one listener told of each peer that goes silent. It must not block. */
+  public void onSilence(Consumer<String> listener) {
+    links.onSilence(listener);
+  }
+
   /** See {@link Links#request}. It fails at once if the peer is silent, as if that were dead. */
   public CompletableFuture<byte[]> request(String peer, Lane lane, byte[] body, Duration timeout) {
     String via = via(peer);
