@@ -2,7 +2,10 @@ package dev.unpick.backup;
 
 import java.time.Duration;
 import java.time.InstantSource;
+import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -13,14 +16,20 @@ public final class Uploaders {
   /** A leader uploads every two seconds. */
   private static final Duration WATCH = Duration.ofSeconds(5);
 
-  /** Linked nodes' clocks differ by no more. */
-  private static final Duration RECENT = Duration.ofMinutes(10);
+  private static final Duration RECENT = Duration.ofMinutes(1);
 
   private final Incarnation own;
   private final InstantSource clock;
 
-  /** By node, the last upload that has been watched. A resume asks once for each group. */
-  private final Map<String, Long> watched = new ConcurrentHashMap<>();
+  /** By node, the time of its last upload, as of a moment. */
+  private record Look(Instant at, Map<String, Long> uploads) {
+    boolean agreesOn(String node, Look other) {
+      return Objects.equals(uploads.get(node), other.uploads.get(node));
+    }
+  }
+
+  /** From before the last watch. A resume asks once for each group and node. */
+  private volatile Look watched = new Look(Instant.MIN, Map.of());
 
   public Uploaders(Incarnation own, InstantSource clock) {
     this.own = own;
@@ -35,22 +44,21 @@ public final class Uploaders {
         .join();
   }
 
+  /** One that has not uploaded for long may have only just been elected. */
   private boolean watch(String node) {
-    long last = lastUploadOf(node);
-    if (Window.instant(last).isBefore(clock.instant().minus(RECENT))
-        || watched.getOrDefault(node, 0L) == last) {
+    Look before = look();
+    Look earlier = watched;
+    if (earlier.at.isAfter(before.at.minus(RECENT)) && earlier.agreesOn(node, before)) {
       return false;
     }
     LockSupport.parkNanos(WATCH.toNanos());
-    watched.put(node, last);
-    return lastUploadOf(node) != last;
+    watched = before;
+    return !look().agreesOn(node, before);
   }
 
-  private long lastUploadOf(String node) {
-    return own.heads().noted().stream()
-        .filter(head -> head.node().equals(node))
-        .mapToLong(Heads.Head::time)
-        .findAny()
-        .orElse(0);
+  private Look look() {
+    return new Look(
+        clock.instant(),
+        own.heads().noted().stream().collect(Collectors.toMap(Heads.Head::node, Heads.Head::time)));
   }
 }
