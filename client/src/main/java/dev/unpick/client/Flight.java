@@ -26,6 +26,7 @@ final class Flight {
   private final @Nullable Pending<?>[] unanswered;
   private int awaited;
   private @Nullable OpenStream stream;
+  private long firstIndex;
   private @Nullable HttpClientRequest request;
   private boolean served;
   private boolean over;
@@ -55,8 +56,9 @@ final class Flight {
     }
   }
 
-  void left(OpenStream carrier) {
+  void left(OpenStream carrier, long index) {
     stream = carrier;
+    firstIndex = index;
     noteLeft(true);
   }
 
@@ -142,11 +144,9 @@ final class Flight {
     }
   }
 
-  /** It has waited for so long that its connection may be stuck. */
-  void doubt(long silentSince) {
-    if (stream != null) {
-      stream.retireIfSilentSince(silentSince);
-    }
+  /** Leaves its stream to itself, if that has been silent since then. Returns whether it has. */
+  boolean isStuckSince(long nanos) {
+    return stream != null && stream.retireIfSilentSince(nanos);
   }
 
   /** Stops waiting. What has no answer yet may or may not have run. */
@@ -156,9 +156,7 @@ final class Flight {
     if (open && request != null) {
       Link.drop(request);
     }
-    if (stream != null) {
-      stream.retire();
-    }
+    var _ = isStuckSince(System.nanoTime() - Lane.SUSPICIOUS);
   }
 
   private void end(Reply.Refused forTheRest) {
@@ -173,7 +171,7 @@ final class Flight {
 
   private void land() {
     if (stream != null) {
-      stream.landed(this);
+      stream.landed(firstIndex);
     }
     lane.landed(this);
   }

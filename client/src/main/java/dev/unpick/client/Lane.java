@@ -15,12 +15,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's requests. Each partition has its own queue and its own batches, so a dead one
- * stalls no other. A request goes at once if nothing is in flight. Otherwise it waits a little for
- * company, and the longer the more is in flight. Only {@link #add} may be called from any thread.
+ * stalls no other. Requests go with their node's next {@link Departures departure}. Only {@link
+ * #add} may be called from any thread.
  *
  * <p>A request that the leader has passed over waits for another partition, which may be down. It
  * says nothing of this one, so it neither holds later requests back nor starts a search.
@@ -30,37 +29,19 @@ final class Lane {
   private static final int MAX_FLIGHTS = 64;
   private static final int BATCH_REQUESTS = Batches.MAX_REQUESTS / 4;
   private static final int BATCH_BYTES = Batches.MAX_BYTES / 8;
-  private static final long GAP_PER_FLIGHT = TimeUnit.MICROSECONDS.toNanos(1500);
-  private static final long LONGEST_GAP = TimeUnit.MILLISECONDS.toNanos(8);
 
-  /** A batch smaller than this costs its node more than its requests do, so it waits longer. */
-  private static final int SMALL_BATCH = 8;
+  /** For each flight that is unanswered. A stalled leader then gets all in half a second. */
+  private static final long GAP_PER_FLIGHT = TimeUnit.MICROSECONDS.toNanos(250);
 
-  private static final int SMALL_BATCH_PATIENCE = 3;
-
-  /** One as large as this would gain nothing by more company. */
-  private static final int LARGE_BATCH = 48;
-
-  /** A node that answers this quickly has cores to spare, so company is worth little. */
-  private static final long QUICK_ROUND_TRIP = TimeUnit.MILLISECONDS.toNanos(4);
-
-  /** One that takes this long is cold or short of cores, and many small batches keep it so. */
-  private static final long SLOW_ROUND_TRIP = TimeUnit.MILLISECONDS.toNanos(50);
-
-  private static final long QUICK_GAP = TimeUnit.MICROSECONDS.toNanos(400);
-  private static final int SMOOTHING = 16;
   private static final long WATCH_MILLIS = 10;
 
   /** After this long without an answer, the replicas are asked whether the leader has changed. */
-  private static final long SUSPICIOUS = TimeUnit.MILLISECONDS.toNanos(200);
+  static final long SUSPICIOUS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** After this long without any answer, a stream is given no more flights. */
   private static final long STUCK = TimeUnit.SECONDS.toNanos(1);
 
   private static final long HOPELESS = TimeUnit.SECONDS.toNanos(10);
-
-  /** A lane that has sent this many batches is worth a stream. */
-  private static final int BATCHES_BEFORE_STREAM = 8;
 
   private final UnpickClient client;
   private final Link link;
@@ -77,13 +58,7 @@ final class Lane {
   private final List<Flight> window = new ArrayList<>();
 
   private long servedAt = System.nanoTime();
-  private @Nullable OpenStream stream;
-
-  private int batchesAlone;
-  private long lastSent;
-  private long roundTrip = QUICK_ROUND_TRIP;
-  private int lastSize;
-  private boolean pacing;
+  private long lastSent = servedAt;
   private boolean watching;
 
   Lane(UnpickClient client, int group, Link link, RetryBudget budget, long deadlineNanos) {
@@ -111,37 +86,24 @@ final class Lane {
 
   /** While requests have to wait, {@code flushIsDue} stays set, so that new ones wake nobody. */
   private void flush() {
-    while (hasWaiting()) {
-      URI target = finder.target();
-      if (target == null || window.size() >= MAX_FLIGHTS) {
-        break;
-      }
-      long now = System.nanoTime();
-      long wait = window.isEmpty() ? 0 : lastSent + gap(now) - now;
-      if (wait > 0) {
-        pace(wait);
-        break;
-      }
-      boolean full = send(target, now);
-      lastSent = full ? now - LONGEST_GAP : now;
+    URI target = finder.target();
+    if (maySend() && target != null) {
+      link.to(target).departures.await(this);
     }
     watchSoon();
   }
 
-  private long gap(long now) {
-    if (roundTrip < QUICK_ROUND_TRIP && window.size() * QUICK_GAP < QUICK_ROUND_TRIP) {
-      return QUICK_GAP;
+  /** Sends what waits, unless much is unanswered and it has only just sent. */
+  void depart(URI node, long now) {
+    boolean isDue = now - lastSent >= window.size() * GAP_PER_FLIGHT;
+    while (isDue && node.equals(finder.target()) && maySend()) {
+      isDue = send(node, now);
     }
-    if (lastSize >= LARGE_BATCH) {
-      return GAP_PER_FLIGHT;
-    }
-    long silence = Math.min(now - servedAt, now - window.getFirst().sentAt);
-    long delay = Math.max(roundTrip, silence);
-    if (delay > SLOW_ROUND_TRIP) {
-      return Math.min(delay / 2, SLOW_ROUND_TRIP);
-    }
-    long gap = Math.min(LONGEST_GAP, window.size() * GAP_PER_FLIGHT);
-    return lastSize < SMALL_BATCH ? SMALL_BATCH_PATIENCE * gap : gap;
+    flush();
+  }
+
+  private boolean maySend() {
+    return hasWaiting() && window.size() < MAX_FLIGHTS;
   }
 
   /** If nothing waits, the next request to be added will call for a flush. */
@@ -151,18 +113,6 @@ final class Lane {
     }
     flushIsDue.set(false);
     return !fresh.isEmpty() && flushIsDue.compareAndSet(false, true);
-  }
-
-  private void pace(long nanos) {
-    if (!pacing) {
-      pacing = true;
-      link.afterNanos(
-          nanos,
-          () -> {
-            pacing = false;
-            flush();
-          });
-    }
   }
 
   /** Returns whether the batch was full. */
@@ -181,30 +131,12 @@ final class Lane {
     for (Pending<?> pending : batch) {
       body.appendBytes(pending.line);
     }
-    lastSize = batch.size();
+    lastSent = now;
     var flight = new Flight(this, target, batch, now);
     flights.add(flight);
     window.add(flight);
-    OpenStream carrier = streamTo(target, now);
-    if (carrier == null) {
-      flight.send(link, body);
-    } else {
-      carrier.send(flight, body);
-    }
+    link.to(target).departures.send(flight, body);
     return batch.size() == BATCH_REQUESTS || bytes >= BATCH_BYTES;
-  }
-
-  /** Null until one is ready. */
-  private @Nullable OpenStream streamTo(URI target, long now) {
-    if (stream != null && stream.isSpent(target, now)) {
-      // A new leader is cold, and each batch that goes alone costs it a connection.
-      batchesAlone = stream.node.equals(target) ? 0 : batchesAlone;
-      stream = null;
-    }
-    if (stream == null && ++batchesAlone > BATCHES_BEFORE_STREAM) {
-      stream = link.to(target).nextStream(now);
-    }
-    return stream != null && stream.isReady() ? stream : null;
   }
 
   private void watchSoon() {
@@ -230,7 +162,9 @@ final class Lane {
       if (age > patience || (age > SUSPICIOUS && target != null && !target.equals(flight.node))) {
         flight.abandon("did not answer in time");
       } else if (age > SUSPICIOUS) {
-        flight.doubt(now - STUCK);
+        if (flight.isStuckSince(now - STUCK)) {
+          window.remove(flight);
+        }
         silent = now - servedAt > SUSPICIOUS;
       }
     }
@@ -286,8 +220,7 @@ final class Lane {
   /** The first of a flight's requests has succeeded. */
   void served(Flight flight) {
     servedAt = System.nanoTime();
-    // One pause must not count for much.
-    roundTrip += (Math.min(servedAt - flight.sentAt, 4 * roundTrip) - roundTrip) / SMOOTHING;
+    link.to(flight.node).departures.noteTrip(servedAt - flight.sentAt);
     if (window.removeIf(other -> other.isStreamed() && other.sentAt - flight.sentAt <= 0)) {
       flushSoon();
     }
@@ -321,9 +254,6 @@ final class Lane {
         () -> {
           List.copyOf(flights)
               .forEach(flight -> flight.abandon("had not answered when the client closed"));
-          if (stream != null) {
-            stream.retire();
-          }
           retries.drainTo(again);
           for (Queue<Pending<?>> queue : List.of(again, fresh)) {
             while (!queue.isEmpty()) {

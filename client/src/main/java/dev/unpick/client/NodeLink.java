@@ -8,25 +8,19 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What all of a link's lanes share of one node, so that probes and connections do not grow with the
  * partitions. Used on the link's thread only.
  */
 final class NodeLink {
-  /** Each lane has its own until there are more lanes. */
-  static final int MAX_STREAMS = 16;
-
   /**
    * Thousands of TLS handshakes at once keep the thread from reading answers. Streams then look
    * stuck, and still more flights want a connection of their own.
    */
   static final int MAX_CONNECTING = 8;
 
-  private static final long REOPEN_AFTER = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long PROBE_MILLIS = 1000;
 
   /**
@@ -34,33 +28,19 @@ final class NodeLink {
    */
   private static final long PROBE_PAUSE_MILLIS = 10;
 
+  final Departures departures;
+
   private final Link link;
   private final URI node;
-  private final @Nullable OpenStream[] streams = new OpenStream[MAX_STREAMS];
   private final Queue<Supplier<Future<?>>> unconnected = new ArrayDeque<>();
   private int connecting;
-  private int turn;
   private Set<Finder> asking = new HashSet<>();
   private boolean probing;
 
   NodeLink(Link link, URI node) {
     this.link = link;
     this.node = node;
-  }
-
-  /** It may not be ready yet, or be spent already if the node has only just failed. */
-  OpenStream nextStream(long now) {
-    turn = (turn + 1) % MAX_STREAMS;
-    OpenStream stream = streams[turn];
-    if (stream == null || (stream.isSpent(node, now) && now - stream.openedAt >= REOPEN_AFTER)) {
-      if (stream != null) {
-        stream.retire();
-      }
-      stream = new OpenStream(node);
-      streams[turn] = stream;
-      stream.open(link);
-    }
-    return stream;
+    departures = new Departures(link, node);
   }
 
   /** Starts a task that takes a connection, once few enough others are waiting for theirs. */

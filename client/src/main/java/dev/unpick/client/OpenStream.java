@@ -8,8 +8,9 @@ import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import java.net.URI;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +25,12 @@ final class OpenStream {
 
   final long openedAt = System.nanoTime();
 
-  final URI node;
   private final ResultReader results = new ResultReader(this::answer);
 
-  /** In the order of sending. */
-  private final List<Carried> flights = new ArrayList<>();
+  /** By the index of the first request. */
+  private final TreeMap<Long, Flight> flights = new TreeMap<>();
 
+  private @Nullable Buffer unsent;
   private @Nullable HttpClientRequest request;
   private long nextIndex;
   private long heardAt = System.nanoTime();
@@ -37,13 +38,7 @@ final class OpenStream {
   private boolean retired;
   private boolean closed;
 
-  private record Carried(Flight flight, long firstIndex) {}
-
-  OpenStream(URI node) {
-    this.node = node;
-  }
-
-  void open(Link link) {
+  void open(Link link, URI node) {
     link.open(node, HttpMethod.POST, Batches.STREAM_PATH, 0)
         .compose(
             opened -> {
@@ -66,23 +61,30 @@ final class OpenStream {
         : Future.failedFuture("HTTP " + response.statusCode());
   }
 
-  /** Whether it will never again take a flight for this node. */
-  boolean isSpent(URI target, long now) {
-    return retired || !node.equals(target) || now - heardAt > IDLE;
+  /** Whether it will never again take a flight. */
+  boolean isSpent(long now) {
+    return retired || now - heardAt > IDLE;
   }
 
   boolean isReady() {
     return greeted;
   }
 
-  void send(Flight flight, Buffer lines) {
+  /** It leaves with the next {@link #flush}. */
+  void add(Flight flight, Buffer lines) {
     if (flights.isEmpty()) {
       heardAt = flight.sentAt; // It has owed nothing until now.
     }
-    flights.add(new Carried(flight, nextIndex));
+    flights.put(nextIndex, flight);
+    flight.left(this, nextIndex);
     nextIndex += flight.size();
-    flight.left(this);
-    if (request != null) {
+    unsent = unsent == null ? lines : unsent.appendBuffer(lines);
+  }
+
+  void flush() {
+    Buffer lines = unsent;
+    unsent = null;
+    if (lines != null && request != null && !closed) {
       request.write(lines);
     }
   }
@@ -99,25 +101,25 @@ final class OpenStream {
 
   /** A result for a flight that was abandoned is dropped. */
   private void answer(Lines.Result result) {
-
-    for (int at = flights.size() - 1; at >= 0; at--) {
-      Carried carried = flights.get(at);
-      long slot = result.index() - carried.firstIndex;
-      if (slot >= 0 && slot < carried.flight.size()) {
-        if (result.forwarded()) {
-          carried.flight.lane.misdirected();
-        }
-        carried.flight.answer((int) slot, result.outcome());
-        return;
+    Map.Entry<Long, Flight> carried = flights.floorEntry(result.index());
+    if (carried != null && result.index() - carried.getKey() < carried.getValue().size()) {
+      if (result.forwarded()) {
+        carried.getValue().lane.misdirected();
       }
+      carried.getValue().answer((int) (result.index() - carried.getKey()), result.outcome());
     }
   }
 
-  /** A connection can be stuck although its node is well, so later flights take others. */
-  void retireIfSilentSince(long nanos) {
-    if (heardAt - nanos < 0) {
+  /**
+   * A connection can be stuck although its node is well, so later flights take others. Returns
+   * whether it is silent.
+   */
+  boolean retireIfSilentSince(long nanos) {
+    boolean isSilent = heardAt - nanos <= 0;
+    if (isSilent) {
       retire();
     }
+    return isSilent;
   }
 
   /** Takes no more flights, and closes after its last. */
@@ -131,8 +133,8 @@ final class OpenStream {
     }
   }
 
-  void landed(Flight flight) {
-    flights.removeIf(carried -> carried.flight.equals(flight));
+  void landed(long firstIndex) {
+    flights.remove(firstIndex);
     if (retired) {
       retire();
     }
@@ -140,6 +142,6 @@ final class OpenStream {
 
   private void fail(@Nullable String why) {
     retire();
-    List.copyOf(flights).forEach(carried -> carried.flight.fail(why));
+    List.copyOf(flights.values()).forEach(flight -> flight.fail(why));
   }
 }

@@ -113,7 +113,7 @@ class FailoverTest {
       while (first.streamed.get() < 3 * partitions) {
         writeEverywhere.run();
       }
-      assertThat(first.streams).hasValueLessThan(partitions / 4);
+      assertThat(first.streams).hasValueLessThan(Departures.MAX_STREAMS);
 
       first.frozen = true;
       first.probes.set(0);

@@ -15,7 +15,6 @@ import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.local.LocalCluster;
-import java.util.function.BooleanSupplier;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Words;
 import java.net.URI;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,8 @@ public record Connection(UnpickClient client, String token, Set<String> missing)
     try {
       return open(urls, authority, token, Duration.ZERO);
     } catch (CommandFailure silence) {
-      if (String.valueOf(silence.getMessage()).contains("its certificate") || isDown.getAsBoolean()) {
+      if (String.valueOf(silence.getMessage()).contains("its certificate")
+          || isDown.getAsBoolean()) {
         throw silence;
       }
       return open(urls, authority, token, START_PATIENCE);

@@ -41,7 +41,8 @@ public record NextBuild(Path folder) {
     }
     // Its start cache is to go with the run's folder.
     String launcher =
-        Files.readString(Objects.requireNonNull(jars.getFirst().getParent()).resolveSibling("unpick"))
+        Files.readString(
+                Objects.requireNonNull(jars.getFirst().getParent()).resolveSibling("unpick"))
             .replaceFirst("\n", "\nXDG_CACHE_HOME='%s'\n".formatted(build.folder.resolve("cache")));
     Files.setPosixFilePermissions(
         Files.writeString(build.folder.resolve("unpick"), launcher),
@@ -60,7 +61,8 @@ public record NextBuild(Path folder) {
       Path file = files.getPath(HANDSHAKE);
       String version = LocalNode.LINK_VERSION;
       String next = version.substring(0, version.length() - 1) + "x";
-      Files.writeString(file, Files.readString(file, ISO_8859_1).replace(version, next), ISO_8859_1);
+      Files.writeString(
+          file, Files.readString(file, ISO_8859_1).replace(version, next), ISO_8859_1);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.unpick.lab.faults;
 
+import dev.unpick.client.wire.NodeList;
+import dev.unpick.lab.bench.NextBuild;
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.NodeSpec;
@@ -8,16 +10,14 @@ import dev.unpick.node.local.LocalNode;
 import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.replication.disk.Mark;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.function.BooleanSupplier;
-import dev.unpick.client.wire.NodeList;
-import dev.unpick.lab.bench.NextBuild;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,8 @@ final class Machines implements AutoCloseable {
   private static final int MOST_TORN_BYTES = 512;
 
   private static final Duration UPGRADE_PATIENCE = Duration.ofMinutes(5);
-  private static final List<String> UPGRADE_STAGES = List.of("checking", "resting", "switching", "done");
+  private static final List<String> UPGRADE_STAGES =
+      List.of("checking", "resting", "switching", "done");
 
   private final Testbed bed;
   private final LocalCluster nodes;
@@ -107,7 +108,8 @@ final class Machines implements AutoCloseable {
     BooleanSupplier isReached =
         () -> {
           NodeList.Upgrade now = NextBuild.progress(bed.operator());
-          return now != null && UPGRADE_STAGES.indexOf(now.stage()) >= UPGRADE_STAGES.indexOf(stage);
+          return now != null
+              && UPGRADE_STAGES.indexOf(now.stage()) >= UPGRADE_STAGES.indexOf(stage);
         };
     if (!Loops.await(isReached, UPGRADE_PATIENCE)) {
       logbook.violation(Violation.HANGS, "No upgrade: " + NextBuild.progress(bed.operator()));

@@ -74,7 +74,8 @@ public final class LocalNode {
     try {
       return ProcessHandle.of(Long.parseLong(Files.readString(pidFile, ISO_8859_1).strip()))
           .filter(
-              process -> NodeCommandLine.runs(process.info().commandLine().orElse(""), cluster, spec));
+              process ->
+                  NodeCommandLine.runs(process.info().commandLine().orElse(""), cluster, spec));
     } catch (NoSuchFileException | NumberFormatException none) {
       return Optional.empty();
     } catch (IOException e) {

@@ -68,6 +68,16 @@ final class BatchTimer {
     return paidUntilNanos + gapNanos(repairing) - nowNanos;
   }
 
+  /**
+   * The same while all its entries have committed. Slow commits then space entries by themselves,
+   * and only for as long as they last, so only a crowded machine yields any more.
+   */
+  long nanosUntilDueAtRest(long nowNanos, boolean repairing) {
+    long due = nanosUntilDue(nowNanos, repairing);
+    long gap = Math.max(usualGapNanos(), repairing ? REPAIR_GAP_NANOS : 0);
+    return isCrowded() ? due : Math.min(due, lastNanos + gap - nowNanos);
+  }
+
   /** Whether commits take much longer than they can. */
   boolean isStrained() {
     return meanDelayNanos > STRAINED_NANOS;
@@ -110,11 +120,19 @@ final class BatchTimer {
     meanDelayNanos += (delay - meanDelayNanos) / SMOOTHING;
   }
 
+  /** How long it takes until an entry is worth its cost. */
+  private double gatheringNanos() {
+    return WORTHWHILE_INPUTS * meanGapNanos / meanInputs;
+  }
+
+  /** A busy leader's one thread is full long before its node is. */
+  private long usualGapNanos() {
+    boolean isBusy = gatheringNanos() < (double) load.longestGapNanos();
+    return isBusy ? load.longestGapNanos() : load.gapNanos();
+  }
+
   private long gapNanos(boolean repairing) {
-    double gathering = WORTHWHILE_INPUTS * meanGapNanos / meanInputs;
-    // A busy leader's one thread is full long before its node is.
-    long usualGapNanos =
-        gathering < (double) load.longestGapNanos() ? load.longestGapNanos() : load.gapNanos();
+    long usualGapNanos = usualGapNanos();
     if (repairing && usualGapNanos < CROWDED_GAP_NANOS) {
       // A repair makes commits slower, and yielding to that would only pass it on to live writes.
       return Math.max(usualGapNanos, REPAIR_GAP_NANOS);
@@ -128,6 +146,6 @@ final class BatchTimer {
     double yielded =
         Math.min(
             (repairing && !load.sharesCores() ? 1 : 3) * meanDelayNanos, (double) MAX_YIELD_NANOS);
-    return (long) Math.min(Math.max(gathering, shortest), usual + crowding * yielded);
+    return (long) Math.min(Math.max(gatheringNanos(), shortest), usual + crowding * yielded);
   }
 }

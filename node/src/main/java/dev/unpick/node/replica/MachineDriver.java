@@ -282,7 +282,12 @@ final class MachineDriver {
   private long nanosUntilDrain(long nowNanos) {
     // With more under way, live writes would queue behind those entries.
     boolean isDue = unsettled.size() < MAX_HURRIED_DRAINS && machine.isDrainDue();
-    return isDue ? 0 : batchTimer.nanosUntilDue(nowNanos, slices > 0);
+    if (isDue) {
+      return 0;
+    }
+    return unsettled.isEmpty()
+        ? batchTimer.nanosUntilDueAtRest(nowNanos, slices > 0)
+        : batchTimer.nanosUntilDue(nowNanos, slices > 0);
   }
 
   private boolean isFull() {

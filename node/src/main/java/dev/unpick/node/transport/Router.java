@@ -8,6 +8,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
 import dev.unpick.replication.link.Detours;
 import dev.unpick.replication.link.Lane;
@@ -17,11 +18,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.concurrent.CancellationException;
-import dev.unpick.model.api.Query;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -243,7 +243,9 @@ public final class Router implements Links.Service {
     private void retry(String missed, String hint) {
       leaders.miss(forward.group(), missed, hint);
       if (closed || System.nanoTime() - deadlineNanos > 0) {
-        giveUp("The partition has no leader that this node can reach. " + (mayHaveRun ? MAY_RUN : "Nothing was done."));
+        giveUp(
+            "The partition has no leader that this node can reach. "
+                + (mayHaveRun ? MAY_RUN : "Nothing was done."));
       } else {
         long delay = Math.min(MAX_RETRY_MILLIS, 2L * attempts++);
         CompletableFuture.delayedExecutor(delay, TimeUnit.MILLISECONDS, workers)

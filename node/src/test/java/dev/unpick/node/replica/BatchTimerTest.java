@@ -61,6 +61,19 @@ class BatchTimerTest {
   }
 
   @Test
+  void onceItsEntriesHaveCommittedOnlyACrowdedMachineGoesOnYielding() {
+    for (double replicasPerCore : new double[] {0.8, 4}) {
+      batchTimer = new BatchTimer(now, new NodeLoad(1, replicasPerCore, now));
+      gapAfter(2, 1);
+      long yielding = gapAfter(2, 40);
+
+      assertThat(yielding).isGreaterThan(BatchTimer.MAX_YIELD_NANOS);
+      assertThat(batchTimer.nanosUntilDueAtRest(now, false))
+          .isEqualTo(replicasPerCore < 1 ? 2 * MILLISECOND : yielding);
+    }
+  }
+
+  @Test
   void aBusyGroupFollowsItsCommitsUpToALimit() {
     assertThat(gapAfter(200, 2)).isEqualTo(BatchTimer.BUSY_GAP_NANOS);
     assertThat(gapAfter(200, 7)).isBetween(6 * MILLISECOND, 8 * MILLISECOND);
