@@ -64,8 +64,9 @@ public record Connection(UnpickClient client, String token, Set<String> missing)
     try {
       return open(urls, authority, token, Duration.ZERO);
     } catch (CommandFailure silence) {
-      if (String.valueOf(silence.getMessage()).contains("its certificate")
-          || isDown.getAsBoolean()) {
+      String why = String.valueOf(silence.getMessage());
+      if (why.contains("its certificate")
+          || (!why.contains("stopped responding") && isDown.getAsBoolean())) {
         throw silence;
       }
       return open(urls, authority, token, START_PATIENCE);

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,8 +61,10 @@ public final class Router implements Links.Service {
   private final Map<Integer, AtomicInteger> travelling = new ConcurrentHashMap<>();
   private final AtomicLong undecodedBytes = new AtomicLong();
 
-  /** The requests that can be repeated, and the node that each waits for. */
-  private final Map<CompletableFuture<byte[]>, String> repeatable = new ConcurrentHashMap<>();
+  /** A request that can be repeated. */
+  private record Wait(String node, CompletableFuture<byte[]> request) {}
+
+  private final Set<Wait> repeatable = ConcurrentHashMap.newKeySet();
 
   private volatile boolean closed;
 
@@ -73,12 +76,9 @@ public final class Router implements Links.Service {
   }
 
   private void stopWaitingFor(String silent) {
-    repeatable.forEach(
-        (request, node) -> {
-          if (node.equals(silent)) {
-            workers.execute(() -> request.cancel(false));
-          }
-        });
+    repeatable.stream()
+        .filter(wait -> wait.node.equals(silent))
+        .forEach(wait -> workers.execute(() -> wait.request.cancel(false)));
   }
 
   /** A posting's sender has to know of each attempt that may have run. */
@@ -209,8 +209,9 @@ public final class Router implements Links.Service {
       }
       CompletableFuture<byte[]> request = links.request(node, Lane.COMMANDS, encoded, ANSWER_LIMIT);
       if (forward.commands().stream().allMatch(Router::isRepeatable)) {
-        repeatable.put(request, node);
-        var _ = request.whenComplete((_, _) -> repeatable.remove(request));
+        var wait = new Wait(node, request);
+        repeatable.add(wait);
+        var _ = request.whenComplete((_, _) -> repeatable.remove(wait));
       }
       return request.thenApplyAsync(bytes -> decode(bytes, Answer.class), workers);
     }
