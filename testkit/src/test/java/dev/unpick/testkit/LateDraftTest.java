@@ -153,6 +153,7 @@ final class LateDraftTest {
 
   @Test
   void alsoIfAnotherServiceIsDownMeanwhile() {
+    letTimePass();
     cluster.group(ARCHIVE).stop(0);
     joinWithNoBonus();
     unpick.as("bot").call(PAY, new In("a", 30));
