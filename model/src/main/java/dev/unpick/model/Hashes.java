@@ -24,6 +24,20 @@ public final class Hashes {
     return of(hash, word ^ ((long) text.length() << 48));
   }
 
+  /** That of the text which has a character for each of the first bytes. */
+  public static long of(long seed, byte[] bytes, int length) {
+    long hash = seed;
+    long word = 0;
+    for (int i = 0; i < length; i++) {
+      word = (word << 16) | (bytes[i] & 0xFF);
+      if ((i & 3) == 3) {
+        hash = of(hash, word);
+        word = 0;
+      }
+    }
+    return of(hash, word ^ ((long) length << 48));
+  }
+
   /**
    * The bits that a hash sets in its one word of a Bloom filter. Each takes the next six of the
    * hash's bits, from the lowest, so the word must be chosen by others.

@@ -3,6 +3,7 @@ package dev.unpick.model.codec;
 import static dev.unpick.model.Value.Missing.ABSENT;
 
 import dev.unpick.model.Cells;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
@@ -43,6 +44,10 @@ public final class Encoder {
 
   public byte[] toBytes() {
     return Arrays.copyOf(bytes, size);
+  }
+
+  public long hash(long seed) {
+    return Hashes.of(seed, bytes, size);
   }
 
   /** Makes room at once, where growing step by step would copy much. */

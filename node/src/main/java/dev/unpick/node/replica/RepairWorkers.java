@@ -134,6 +134,12 @@ final class RepairWorkers implements AutoCloseable {
         return Math.clamp(memory() / BYTES_PER_JOB, 2, (int) Math.ceil(budget.cores()) + 2);
       }
 
+      // A node runs one job with room at a time, so ordinary ones must seldom need it.
+      @Override
+      public long jobBytes() {
+        return Math.max(BYTES_PER_JOB, memory() / width()) / 2;
+      }
+
       @Override
       public long memory() {
         return memoryPerLeader() + loan.bytes();

@@ -26,6 +26,7 @@ public final class CommittedHistory extends HistoryView {
   private static final int CACHED_ACTIONS = 64;
   private static final int CACHED_ROWS = 16;
   private static final int CACHED_BYTES = 4096;
+  private static final int LONG_BYTES = 64 << 10;
 
   private final Presence.Reader revisedPositions;
   private final Presence.Reader replayTerms;
@@ -76,6 +77,19 @@ public final class CommittedHistory extends HistoryView {
     Action action = bytes == null ? null : HistoryCodec.ACTION.decode(bytes);
     actions[slot] = bytes != null && bytes.length <= CACHED_BYTES ? action : null;
     return action;
+  }
+
+  @Override
+  public @Nullable Action outline(Position position, int mostBytes) {
+    byte[] bytes =
+        position.equals(positionAt(position.clock())) ? store.record(position.clock()) : null;
+    if (bytes == null) {
+      return null;
+    }
+    // The caller weighs a very long one by its run.
+    return bytes.length > mostBytes && bytes.length < LONG_BYTES
+        ? HistoryCodec.header(bytes)
+        : HistoryCodec.ACTION.decode(bytes);
   }
 
   @Override

@@ -77,6 +77,11 @@ public abstract sealed class HistoryView permits History, CommittedHistory {
     return position.equals(positionAt(position.clock())) ? record(position.clock()) : null;
   }
 
+  /** The same, but if its record is longer than this, it may have a cancelled run for its own. */
+  public @Nullable Action outline(Position position, int mostBytes) {
+    return live(position);
+  }
+
   public final @Nullable Revised get(Position position) {
     return stored(position, null).revised();
   }

@@ -1,5 +1,7 @@
 package dev.unpick.core.partition;
 
+import dev.unpick.model.Quota;
+
 /** Where a machine has the heavy part of a repair done, away from the thread that serves writes. */
 public interface Workers {
   /** Runs each job at once, on the machine's own thread. */
@@ -26,6 +28,11 @@ public interface Workers {
 
   /** How many jobs the machine may have under way just now. At least one. */
   int width();
+
+  /** How many bytes a job may hold before it needs {@linkplain #awaitRoom room}. For any thread. */
+  default long jobBytes() {
+    return Quota.PAGE_BYTES;
+  }
 
   /**
    * Has a job run on any thread, now or later. After it has, the host calls {@code Machine.work}.

@@ -54,8 +54,12 @@ final class Drafter {
     this.publisher = publisher;
   }
 
-  /** A job for at most a number of the visits before a position, if any can be made now. */
-  Jobs.@Nullable Job next(Position end, int most, long through, Position frontier) {
+  /**
+   * A job for at most a number of the visits before a position, if any can be made now.
+   *
+   * @param safe see {@link Scouting#safeUpTo}
+   */
+  Jobs.@Nullable Job next(Position end, int most, long through, Position frontier, Position safe) {
     Position bound = Position.min(end, Position.after(through));
     int steps = parts.settings().sliceSteps();
     var quota = Quota.page(Math.min(TAKEN_PER_STEP * steps, most));
@@ -73,12 +77,14 @@ final class Drafter {
       if (key.hot && taken.isEmpty() && first.equals(queue.lowMark())) {
         // It bounds the repair, so it shares its job with no other key.
         var alone = List.of(queue.take(key, bound, Quota.page(visits), through));
-        return new DraftJob(contexts.forJob(through), alone, visits, true);
+        return new DraftJob(contexts.forJob(through), alone, visits, true, safe);
       }
       taken.add(queue.take(key, bound, quota, through));
     }
 
-    return taken.isEmpty() ? null : new DraftJob(contexts.forJob(through), taken, visits, false);
+    return taken.isEmpty()
+        ? null
+        : new DraftJob(contexts.forJob(through), taken, visits, false, safe);
   }
 
   private final class DraftJob implements Jobs.Job {
@@ -86,6 +92,7 @@ final class Drafter {
     private final List<RepairQueue.Taken> taken;
     private final int visits;
     private final boolean first;
+    private final Position safe;
     private final List<Outcome> outcomes = new ArrayList<>();
     private @Nullable JobResources bench;
     private int visited;
@@ -98,7 +105,9 @@ final class Drafter {
         int made,
         Map<Position, Visit> visits) {}
 
-    DraftJob(Setting setting, List<RepairQueue.Taken> taken, int visits, boolean first) {
+    DraftJob(
+        Setting setting, List<RepairQueue.Taken> taken, int visits, boolean first, Position safe) {
+      this.safe = safe;
       this.first = first;
       this.setting = setting;
       this.taken = taken;
@@ -118,6 +127,7 @@ final class Drafter {
         TreeMap<Position, Visit> left = each.visits();
         Lease lease = each.lease();
         KeyDraft draft = lease.open(store);
+        draft.settle(safe);
         var replay = new KeyReplay(bench, draft, left);
         boolean fresh = !bench.isSpent();
         int made = replay.run(each.end(), spare + each.entries().size());

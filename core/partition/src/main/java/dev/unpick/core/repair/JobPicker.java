@@ -75,7 +75,7 @@ final class JobPicker {
         return job;
       }
     }
-    job = drafter.next(end, width, through, frontier);
+    job = drafter.next(end, width, through, frontier, scouting.safe());
     // However much is queued, it may all be waiting for a sweep.
     return job != null ? job : sweeps.next(queue.lowMark(), width, through);
   }

@@ -195,7 +195,12 @@ final class OpenKeys {
         && key.weight <= MOST_STORED_BYTES
         && (key.weight <= LIGHT_BYTES || 4 * key.weight >= 5 * key.storedWeight)
         && !key.overdue
+        && !hasLongScans(key)
         && isIdle(key);
+  }
+
+  private static boolean hasLongScans(OpenKey key) {
+    return !key.busy && key.draft != null && key.draft.hasScannedOver(MOST_DROPPED);
   }
 
   private boolean isShort() {
@@ -312,10 +317,13 @@ final class OpenKeys {
     OpenKey key = lease.key;
     key.busy = false;
     key.draftSize = lease.draft == null ? 0 : lease.draft.size();
-    boolean wanted = key.queue != null || (key.status != null && key.draftSize >= LEAST_CACHED);
+    boolean dear =
+        key.draftSize >= LEAST_CACHED
+            || (lease.draft != null && lease.draft.hasScannedOver(LEAST_CACHED));
+    boolean wanted = key.queue != null || (key.status != null && dear);
     key.draft = wanted && key.switchedIn <= staging.committedBatch() ? lease.draft : null;
     key.draftBytes = key.draft == null ? 0 : key.draft.bytes();
-    if (key.draft != null && !lease.pinned && key.draftSize <= MOST_DROPPED) {
+    if (key.draft != null && !lease.pinned && key.draftSize <= MOST_DROPPED && !hasLongScans(key)) {
       cached.add(key);
       cachedBytes += key.draftBytes;
     } else {

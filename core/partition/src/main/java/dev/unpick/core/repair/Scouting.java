@@ -74,6 +74,11 @@ final class Scouting {
     return Position.min(hold, guesses.lowMark());
   }
 
+  /** See {@link #safeUpTo}. */
+  Position safe() {
+    return safe;
+  }
+
   boolean isUnderway() {
     return followed != null;
   }

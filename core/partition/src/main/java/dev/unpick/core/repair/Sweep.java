@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param reads if the term is that of another partition's row, the reads that are of interest
  */
 record Sweep(long term, long mask, Position after, long lastClock, @Nullable Window reads) {
+  private static final long USUAL_LOOK_UP_MICROS = 128_000;
+
   static final Codec<Sweep> CODEC =
       new Codec<>(
           (out, s) ->
@@ -110,6 +112,14 @@ record Sweep(long term, long mask, Position after, long lastClock, @Nullable Win
   @Nullable Position first(HistoryView history, long through) {
     Position first = mask == 0 ? after : next(history, after);
     return first == null || first.clock() > Math.min(lastClock, through) ? null : first;
+  }
+
+  /** Whether an action is hardly worth checking. A look-up is seldom much older than its action. */
+  boolean likelyConcerns(Position action) {
+    return reads == null
+        || (!reads.cited
+            && action.clock() - reads.first.clock() > USUAL_LOOK_UP_MICROS
+            && !reads.last.isBefore(action));
   }
 
   /** The action is null if it did not run live. */

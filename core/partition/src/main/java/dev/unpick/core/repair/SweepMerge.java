@@ -4,10 +4,10 @@ import dev.unpick.core.history.HistoryView;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,20 +48,36 @@ final class SweepMerge {
     }
   }
 
-  /** Tells of each action once, until the quota is spent. It is null if it did not run live. */
-  void walk(Quota quota, BiConsumer<Position, @Nullable Action> visitor) {
+  /** Is told of an action, unless it did not run live, and whether that has its run. */
+  interface Visitor {
+    void visit(Position position, @Nullable Action action, boolean whole);
+  }
+
+  /**
+   * Tells of each action once, until the quota is spent.
+   *
+   * @param wantedBytes the visitor has no use for the run of a longer record
+   */
+  void walk(Quota quota, int wantedBytes, Visitor visitor) {
+    var arrived = new ArrayList<Head>();
     while (!heads.isEmpty() && !quota.isSpent()) {
       Position position = heads.element().position;
-      Action action = history.live(position);
-      quota.spend(action == null ? 0 : action.run().loadedChars() + action.run().outputChars());
-      boolean concerns = false;
+      boolean likely = false;
       while (!heads.isEmpty() && heads.element().position.equals(position)) {
-        Head head = heads.remove();
+        arrived.add(heads.remove());
+        likely |= arrived.getLast().sweep.likelyConcerns(position);
+      }
+      Action action = likely ? history.outline(position, wantedBytes) : history.live(position);
+      boolean whole = action != null && !(likely && action.run().equals(Run.CANCELLED));
+      quota.spend(action == null ? 0 : action.run().loadedChars() + action.run().outputChars());
+      boolean concerns = !whole;
+      for (Head head : arrived) {
         concerns = concerns || head.sweep.concerns(action);
         open(head.index, head.sweep.mask() == 0 ? null : head.sweep.from(position));
       }
+      arrived.clear();
       if (concerns) {
-        visitor.accept(position, action);
+        visitor.visit(position, action, whole);
       }
     }
   }

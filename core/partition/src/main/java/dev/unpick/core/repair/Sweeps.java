@@ -5,6 +5,7 @@ import dev.unpick.core.history.History;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.PendingLog;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
@@ -157,6 +158,7 @@ final class Sweeps {
     private final long through;
     private final List<Seed> seeds = new ArrayList<>();
 
+    private final int wantedBytes = queue.isAmple() ? 0 : QuotaMeter.ORDINARY;
     private @Nullable SweepMerge walked;
 
     private record Seed(Position position, @Nullable String key, Visit visit) {}
@@ -176,11 +178,12 @@ final class Sweeps {
     public void run(JobStore store) {
       List<Sweep> sweeps = taken.stream().map(open -> open.entry.item()).toList();
       walked = new SweepMerge(sweeps, history.committedIn(store), through);
-      walked.walk(Quota.page(most), this::seed);
+      walked.walk(Quota.page(most), wantedBytes, this::seed);
     }
 
-    private void seed(Position position, @Nullable Action action) {
-      seeds.add(new Seed(position, action == null ? null : action.key(), Visit.of(null, action)));
+    private void seed(Position position, @Nullable Action action, boolean whole) {
+      Visit visit = whole ? Visit.of(null, action) : Visit.PLAIN;
+      seeds.add(new Seed(position, action == null ? null : action.key(), visit));
     }
 
     @Override
@@ -198,7 +201,7 @@ final class Sweeps {
       }
       // What was not committed when the job began is little, and still in memory.
       new SweepMerge(tails, history, Long.MAX_VALUE)
-          .walk(Quota.ofBytes(Long.MAX_VALUE), this::seed);
+          .walk(Quota.ofBytes(Long.MAX_VALUE), wantedBytes, this::seed);
       for (Seed seed : seeds) {
         Action drafted = seed.key == null ? drafts.action(seed.position) : null;
         String key = drafted == null ? seed.key : drafted.key();

@@ -8,7 +8,7 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
-import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /**
@@ -49,33 +49,30 @@ final class UsedCells {
   }
 
   void add(Uses uses) {
-    hashes(uses.of(Uses.Way.READ), overtakes).forEach(read::add);
-    hashes(uses.of(Uses.Way.ADD), overtakes).forEach(added::add);
-    hashes(uses.of(Uses.Way.SET), overtakes).forEach(set::add);
+    uses.forEach(Uses.Way.READ, (row, cells) -> hash(row, cells, overtakes, read::add));
+    uses.forEach(Uses.Way.ADD, (row, cells) -> hash(row, cells, overtakes, added::add));
+    uses.forEach(Uses.Way.SET, (row, cells) -> hash(row, cells, overtakes, set::add));
   }
 
   /** The uses are an overtaker's. */
   boolean mayHaveAddedTo(Uses uses) {
-    return hashes(uses.of(Uses.Way.ADD), true).anyMatch(added::mayContain);
+    LongStream.Builder hashes = LongStream.builder();
+    uses.forEach(Uses.Way.ADD, (row, cells) -> hash(row, cells, true, hashes));
+    return hashes.build().anyMatch(added::mayContain);
   }
 
   /** An overtaker has the hashes of what it would collide with. */
-  private static LongStream hashes(Map<Long, Long> rows, boolean ofOvertaker) {
-    LongStream.Builder hashes = LongStream.builder();
-    rows.forEach(
-        (row, cells) -> {
-          boolean wide = Long.bitCount(cells) > FEW_CELLS;
-          if (wide || ofOvertaker) {
-            hashes.add(Hashes.of(row, WHOLE_ROW));
-          }
-          if (wide == ofOvertaker && (wide || cells != Cells.EXISTENCE)) {
-            hashes.add(Hashes.of(row, SOME_FIELDS));
-          }
-          for (long rest = wide ? cells & Cells.EXISTENCE : cells; rest != 0; rest &= rest - 1) {
-            hashes.add(Hashes.of(row, Cells.first(rest)));
-          }
-        });
-    return hashes.build();
+  private static void hash(long row, long cells, boolean ofOvertaker, LongConsumer hashes) {
+    boolean wide = Long.bitCount(cells) > FEW_CELLS;
+    if (wide || ofOvertaker) {
+      hashes.accept(Hashes.of(row, WHOLE_ROW));
+    }
+    if (wide == ofOvertaker && (wide || cells != Cells.EXISTENCE)) {
+      hashes.accept(Hashes.of(row, SOME_FIELDS));
+    }
+    for (long rest = wide ? cells & Cells.EXISTENCE : cells; rest != 0; rest &= rest - 1) {
+      hashes.accept(Hashes.of(row, Cells.first(rest)));
+    }
   }
 
   /** It goes through all of this one, which should be the smaller. */

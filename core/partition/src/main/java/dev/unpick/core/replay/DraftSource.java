@@ -163,7 +163,7 @@ final class DraftSource implements Source {
       return seen;
     }
     return view.draft
-        .scans(table)
+        .scans(table, position)
         .keys(
             from,
             to,

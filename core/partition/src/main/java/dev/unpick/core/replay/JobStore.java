@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The store as one job reads it. It weighs the long values that the job loads and all that it
- * builds, since nobody knows those beforehand. Past a page, the job waits for the host's room.
+ * builds, since nobody knows those beforehand. Past its allowance, the job waits for the host's
+ * room.
  */
 public final class JobStore implements StoreReader {
   /** Ordinary pages and blocks are shorter, and are let go as the job goes on. */
@@ -18,12 +19,14 @@ public final class JobStore implements StoreReader {
 
   private final StoreReader store;
   private final Workers workers;
+  private final long allowance;
   private Workers.@Nullable Room room;
   private long bytes;
 
   public JobStore(StoreReader store, Workers workers) {
     this.store = store;
     this.workers = workers;
+    allowance = workers.jobBytes();
   }
 
   void hold(long more) {
@@ -34,7 +37,7 @@ public final class JobStore implements StoreReader {
   }
 
   private boolean needsRoomFor(long more) {
-    return room == null && bytes + more > Quota.PAGE_BYTES;
+    return room == null && bytes + more > allowance;
   }
 
   /** A job lets go of the value while it waits, or every worker would hold one. */

@@ -254,7 +254,18 @@ public final class KeyDraft {
             DraftRow.ORDER);
   }
 
-  ScanIndex scans(int table) {
+  /** Whether its scans have passed more keys than this, which a new draft's would pass again. */
+  public boolean hasScannedOver(int keys) {
+    return !scans.isEmpty() && scans.values().stream().anyMatch(it -> it.lookCount() > keys);
+  }
+
+  /** No visit is expected before a position any more. */
+  public void settle(Position position) {
+    scans.values().forEach(index -> index.settle(position));
+  }
+
+  ScanIndex scans(int table, Position position) {
+    scans.computeIfPresent(table, (_, index) -> index.serves(position) ? index : null);
     return scans.computeIfAbsent(
         table,
         _ ->

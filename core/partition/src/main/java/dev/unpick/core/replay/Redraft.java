@@ -275,11 +275,13 @@ final class Redraft {
     long usedBefore = uses.bytes();
     uses.action(Uses.Way.SET, position);
     uses.action(Uses.Way.SET, stored.action().home().position());
-    uses.run(stored.action().run(), setting.schema());
+    uses.run(published, setting.schema());
     if (!stored.revisions().isEmpty()) {
-      uses.run(published, setting.schema());
+      uses.run(stored.action().run(), setting.schema());
     }
-    uses.run(run, setting.schema());
+    if (revision != null) {
+      uses.run(run, setting.schema());
+    }
     bench.spend(uses.bytes() - usedBefore);
   }
 }

@@ -43,8 +43,16 @@ public final class ScanIndex {
   /** Where each key was looked at, in rising order. A replay that goes back forgets those. */
   private final ArrayDeque<Dated> looks = new ArrayDeque<>();
 
+  /** The last of the looks that have been let go. It cannot go back before that. */
+  private Position settled = Position.START;
+
+  private long lookCount;
+
   /** Those of the loaded ranges that were rows when they were loaded. */
   private final Set<String> live = new HashSet<>();
+
+  /** Redrafted keys that need not be candidates before the next load. A spill has them all. */
+  private final List<String> unloaded = new ArrayList<>(0);
 
   /** Every load has seen the actions up to here. */
   private Position loadedAt = Position.END;
@@ -73,6 +81,7 @@ public final class ScanIndex {
   /** Loading a range now finds the keys that the draft has changed there. */
   void spilled() {
     drafted = null;
+    unloaded.clear();
     String gap = "";
     for (var range : loaded.entrySet()) {
       candidates.subMap(gap, range.getKey()).clear();
@@ -82,14 +91,39 @@ public final class ScanIndex {
   }
 
   int size() {
-    return candidates.size() + changes.size() + looks.size();
+    return candidates.size() + unloaded.size() + changes.size() + looks.size();
+  }
+
+  /** How many keys a fresh index might have to look at again. */
+  long lookCount() {
+    return lookCount;
+  }
+
+  /** The replay is not expected to go back before a position. */
+  void settle(Position position) {
+    while (!looks.isEmpty() && looks.getFirst().position.isBefore(position)) {
+      settled = looks.removeFirst().position;
+    }
+  }
+
+  boolean serves(Position position) {
+    return !position.isBefore(settled);
   }
 
   void redrafted(String key) {
-    candidates.put(key, false);
+    if (isLoaded(key)) {
+      candidates.put(key, false);
+    } else {
+      unloaded.add(key);
+    }
     if (drafted != null) {
       drafted.add(key);
     }
+  }
+
+  private boolean isLoaded(String key) {
+    var range = loaded.floorEntry(key);
+    return range != null && key.compareTo(range.getValue()) < 0;
   }
 
   void changesAt(Position position, String key) {
@@ -192,6 +226,7 @@ public final class ScanIndex {
       changesAt(next, key);
     }
     looks.add(new Dated(position, key));
+    lookCount++;
     if (present) {
       candidates.put(key, true);
     } else {
@@ -207,10 +242,12 @@ public final class ScanIndex {
     boolean adjoins = range != null && range.getValue().compareTo(start) >= 0;
     String end = range != null && adjoins ? range.getValue() : start;
     if (end.equals(start)) {
+      unloaded.forEach(key -> candidates.put(key, false));
+      unloaded.clear();
       String following = loaded.higherKey(start);
       boolean joins = following != null && following.compareTo(to) <= 0;
       String gapEnd = following != null && joins ? following : to;
-      int size = Math.clamp(Math.max(limit, looks.size()), LEAST_PAGE, LARGEST_PAGE);
+      int size = Math.clamp(Math.max(limit, lookCount), LEAST_PAGE, LARGEST_PAGE);
       Rows.Candidates page = view.draft.pastKeys(view.history(), table, start, gapEnd, size);
       page.live().stream().filter(key -> key.compareTo(page.until()) < 0).forEach(live::add);
       loadedAt = Position.min(loadedAt, view.complete());

@@ -32,6 +32,7 @@ public final class Visits {
   private final Map<String, Counts> counts = new HashMap<>();
   private final CounterChanges counters = new CounterChanges();
   private final Uses uses = new Uses();
+  private final RunHash hash = new RunHash();
   private long requests;
 
   /** By how many the drafts of one handler's actions have changed. */
@@ -86,7 +87,7 @@ public final class Visits {
     listed.insert(index, action.position());
     listed.setWord(index, LISTING, listing);
     listed.setWord(index, ADDRESS, address);
-    listed.setWord(index, CHANGE, RunHash.ofChange(stored, now) - RunHash.ofChange(stored, old));
+    listed.setWord(index, CHANGE, hash.ofChange(stored, old, now));
     Counts own = counts.computeIfAbsent(action.handler(), _ -> new Counts());
     own.add(old, -1);
     own.add(now, 1);

@@ -7,6 +7,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.store.MemoryStore;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,7 +31,12 @@ final class UsedCellsTest {
 
   @Test
   void aJobKeepsOneEntryForAWideRow() {
-    assertThat(new Uses().cells(Uses.Way.READ, ROW, Cells.below(41)).of(Uses.Way.READ)).hasSize(1);
+    var entries = new ArrayList<Long>();
+    new Uses()
+        .cells(Uses.Way.READ, ROW, Cells.below(41))
+        .forEach(Uses.Way.READ, (_, cells) -> entries.add(cells));
+
+    assertThat(entries).containsExactly(Cells.below(41));
   }
 
   @ParameterizedTest
