@@ -182,12 +182,16 @@ final class Firm implements AutoCloseable {
           }
           site.awaitSettled(repair);
           figures.put("rows_right_s", secondsSince(start));
-          figures.put("groups", site.inspect().decisionGroups(DecisionFilter.OPEN).size());
-          keepAll();
+          RepairView view = UnpickClient.await(site.operator().show(repair));
+          figures.put("published_s", (view.doneMicros() - view.createdMicros()) / 100_000 / 10.0);
+          List<DecisionGroup> groups = site.inspect().decisionGroups(DecisionFilter.OPEN);
+          figures.put("groups", groups.size());
+          figures.put("decisions", groups.stream().mapToLong(DecisionGroup::count).sum());
+          figures.put("keeps_s", keepAll(groups));
           figures.put("repair_s", secondsSince(start));
         });
     awaitBills();
-    keepAll();
+    keepAll(site.inspect().decisionGroups(DecisionFilter.OPEN));
     figures.put("orders_during_repair", late.get());
   }
 
@@ -195,13 +199,18 @@ final class Firm implements AutoCloseable {
     return Math.round((System.nanoTime() - nanos) / 1e8) / 10.0;
   }
 
-  private void keepAll() throws Exception {
-    for (DecisionGroup group : site.inspect().decisionGroups(DecisionFilter.OPEN)) {
+  /** Returns how long each took to settle. */
+  private List<Double> keepAll(List<DecisionGroup> groups) throws Exception {
+    var seconds = new ArrayList<Double>();
+    for (DecisionGroup group : groups) {
       if (!group.outside()) {
+        long start = System.nanoTime();
         var order = DecisionOrder.ofGroup("keep", "A benchmark", group.id()).asSeen(group.seen());
         site.awaitSettled(Objects.requireNonNull(site.inspect().decide(order).repair()));
+        seconds.add(secondsSince(start));
       }
     }
+    return seconds;
   }
 
   private interface Step {
