@@ -6,8 +6,10 @@ import dev.unpick.model.attach.Recast;
 import dev.unpick.model.attach.RowName;
 import dev.unpick.model.attach.Synced;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +22,16 @@ record Standing(
     boolean cancelled, @Nullable Recast recast, Map<RowName, List<Attached.Derived>> derived) {
   static final Standing AS_RECORDED = new Standing(false, null, Map.of());
 
-  /** Takes the columns of {@code unpick.rulings}. */
-  static Standing stored(boolean cancelled, @Nullable String recast, @Nullable String derived) {
-    return new Standing(
-        cancelled,
-        recast == null ? null : Recast.valueOf(recast),
-        derived == null ? Map.of() : byRow(List.of(Json.read(derived, Attached.Derived[].class))));
+  /** The columns of {@code unpick.rulings}. */
+  record Stored(boolean cancelled, @Nullable String recast, @Nullable String derived) {
+    Standing read() {
+      return new Standing(
+          cancelled,
+          recast == null ? null : Recast.valueOf(recast),
+          derived == null
+              ? Map.of()
+              : byRow(List.of(Json.read(derived, Attached.Derived[].class))));
+    }
   }
 
   static Map<RowName, List<Attached.Derived>> byRow(List<Attached.Derived> values) {
@@ -40,6 +46,18 @@ record Standing(
 
   List<Attached.Derived> derivedIn(RowName row) {
     return derived.getOrDefault(row, List.of());
+  }
+
+  /** Steps that only bring derived values concern no other rows, such as a busy counter's. */
+  Predicate<RowName> changedBy(List<Synced.Step> steps) {
+    var rows = new HashSet<>(derived.keySet());
+    for (Synced.Step step : steps) {
+      if (step.what().values() == null) {
+        return _ -> true;
+      }
+      step.what().values().forEach(cell -> rows.add(cell.row()));
+    }
+    return rows::contains;
   }
 
   Standing after(Synced.Step step) {

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -229,18 +228,18 @@ public final class Undoer {
   }
 
   private void carryOut(List<Unit> due) throws SQLException {
-    var numbers = new TreeSet<Long>();
+    var steps = new LinkedHashMap<String, Synced.Step>();
     var taken = new ArrayList<Unit>();
     int largeParts = 0;
     for (int at = 0; at < due.size() && largeParts < PARTS_PER_UNDO; at++) {
       Unit unit = due.get(at);
       taken.add(unit);
-      numbers.addAll(unit.numbers());
+      steps.putAll(unit.steps);
       largeParts += unit.steps.size() - 1;
     }
     Logs logs;
     try {
-      logs = new Logs(new Journal(sql, packer.layouts()), packer, numbers);
+      logs = new Logs(new Journal(sql, packer.layouts()), packer, List.copyOf(steps.values()));
     } catch (Conflict tooLarge) {
       if (taken.size() > 1) {
         carryOut(taken.subList(0, taken.size() / 2));
@@ -253,8 +252,8 @@ public final class Undoer {
     var slice = new ArrayList<Unit>();
     int rows = 0;
     for (Unit unit : taken) {
-      // One that has got more parts meanwhile waits for the next round.
-      if (!numbers.containsAll(unit.numbers())) {
+      // One that has got more steps meanwhile waits for the next round.
+      if (!steps.keySet().containsAll(unit.steps.keySet())) {
         continue;
       }
       slice.add(unit);

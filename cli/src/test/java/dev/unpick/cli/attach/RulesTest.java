@@ -13,6 +13,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.view.CellName;
+import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.Diff;
 import dev.unpick.model.view.Why;
 import dev.unpick.postgres.Sql;
@@ -81,6 +82,47 @@ class RulesTest extends WithRules {
           .extracting(Diff.Message::reference)
           .containsExactly(id);
     }
+  }
+
+  @Test
+  void moneyWaitsOnlyForDecisionsThatCanChangeIt() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    for (String id : List.of("a", "b", "c")) {
+      run("web", order(id, "tea"));
+    }
+    run("clerk", ShopSql.address("b"));
+    run("clerk", ShopSql.oneMore("c") + ShopSql.note("c"));
+    for (String id : List.of("a", "b", "c")) {
+      run("biller", ShopSql.bill(id));
+    }
+    shop.revoke("bot");
+    for (Decision asked : shop.asked("wrong-row")) {
+      if (!"clerk".equals(asked.action().principal())) {
+        shop.decide("keep", asked, "");
+      }
+    }
+    shop.unpick.settle();
+    // With the answer "rows", b's total would be the wrong one again.
+    assertThat(paid()).isEqualTo(Map.of("a", 100L, "b", 300L, "c", 600L));
+    keepAll();
+    assertThat(paid()).isEqualTo(Map.of("a", 100L, "b", 100L, "c", 200L));
+  }
+
+  @Test
+  void anOrderThatSharesOnlyStockWithAnotherHoldsUpNoneOfItsMoney() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    run("web", order("a", "tea", "jam"));
+    run("web", order("b", "jam"));
+    run("web", order("c", "jam"));
+    shop.as("bot", ShopSql.tripleLines("c"));
+    run("biller", ShopSql.bill("c"));
+    shop.revoke("bot");
+    shop.decide("keep", shop.asked("wrong-row").getLast(), "");
+    shop.unpick.settle();
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+    assertThat(paid()).isEqualTo(Map.of("c", 50L));
   }
 
   @Test

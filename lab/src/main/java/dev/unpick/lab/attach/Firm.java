@@ -183,7 +183,8 @@ final class Firm implements AutoCloseable {
           site.awaitSettled(repair);
           figures.put("rows_right_s", secondsSince(start));
           RepairView view = UnpickClient.await(site.operator().show(repair));
-          figures.put("published_s", (view.doneMicros() - view.createdMicros()) / 100_000 / 10.0);
+          figures.put(
+              "published_s", Math.round((view.doneMicros() - view.createdMicros()) / 1e5) / 10.0);
           List<DecisionGroup> groups = site.inspect().decisionGroups(DecisionFilter.OPEN);
           figures.put("groups", groups.size());
           figures.put("decisions", groups.stream().mapToLong(DecisionGroup::count).sum());

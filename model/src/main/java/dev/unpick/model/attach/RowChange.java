@@ -34,6 +34,11 @@ public record RowChange(String table, long id, String key, Op op, List<CellChang
     }
   }
 
+  /** Whether {@link Recast#ROWS} would write cells that it only saw. */
+  public boolean mayStandWhole() {
+    return op == Op.UPDATE && cells.stream().anyMatch(cell -> cell.how() == CellChange.How.SAW);
+  }
+
   public RowName row() {
     return new RowName(id, key);
   }

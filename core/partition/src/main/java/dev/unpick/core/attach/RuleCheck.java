@@ -89,6 +89,7 @@ public final class RuleCheck {
     if (ruled.derivations().isEmpty()) {
       return new Checked(ruled, null);
     }
+    ruled.rules().forEach(parts.ruleCells()::add);
     var trial = new Trial(entry, horizon);
     var tried = new ArrayList<Derivation>();
     for (Derivation derivation : ruled.derivations()) {

@@ -16,6 +16,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Lead;
 import dev.unpick.model.api.Lead.Source;
 import dev.unpick.model.api.SearchStep;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * One partition's part in finding the actions that hang on some sources: through calls, results,
  * reads, look-ups, scans and guards. It follows what any run of an action has done, since a
  * decision can bring an earlier run back. Citations are not followed: a changed one only asks a
- * person.
+ * person. For the same reason, an attached database is followed only through its rules.
  */
 public final class DependentSearch {
   /** Each task reads a record or two, so a step takes a few milliseconds. */
@@ -100,6 +101,7 @@ public final class DependentSearch {
   private final Parts parts;
   private final Outbox outbox;
   private final WideActions actions;
+  private final boolean isAttached;
   private final long throughClock;
   private final Sources sources;
   private final BiConsumer<Revised, Source> visitor;
@@ -133,6 +135,7 @@ public final class DependentSearch {
     this.parts = parts;
     this.outbox = outbox;
     this.actions = new WideActions(actions);
+    isAttached = Attached.is(parts.service().service());
     this.throughClock = throughClock;
     this.sources = sources;
     this.visitor = visitor;
@@ -350,14 +353,31 @@ public final class DependentSearch {
         .map(call -> leadTo(call, position, source))
         .distinct()
         .forEach(this::pass);
-    var id = new ActionId(parts.id(), position);
-    effectsOf(action).map(Run.Effect::name).distinct().forEach(name -> addResult(id, name, source));
+    if (!isAttached) {
+      var id = new ActionId(parts.id(), position);
+      effectsOf(action)
+          .map(Run.Effect::name)
+          .distinct()
+          .forEach(name -> addResult(id, name, source));
+    }
     if (!source.callsOnly()) {
-      runsOf(action)
-          .flatMap(run -> run.writes().stream())
+      followWrites(action, position, source);
+    }
+  }
+
+  private void followWrites(Revised action, Position from, Source source) {
+    Stream<Write> writes = runsOf(action).flatMap(run -> run.writes().stream());
+    if (isAttached) {
+      parts
+          .ruleCells()
+          .changedBy(action, writes)
+          .forEach(
+              (row, cells) -> tasks.add(() -> findNextSets(row, null, cells, from, from, source)));
+    } else {
+      writes
           .map(Write::effect)
           .distinct()
-          .forEach(write -> tasks.add(() -> followWrite(write, position, source)));
+          .forEach(write -> tasks.add(() -> followWrite(write, from, source)));
     }
   }
 
@@ -371,7 +391,7 @@ public final class DependentSearch {
 
   private void followWrite(Write write, Position from, Source source) {
     RowRef row = write.row();
-    findNextSets(write, write.setMask() | write.addMask(), from, from, source);
+    findNextSets(row, write, write.setMask() | write.addMask(), from, from, source);
     if (write.sets(0) && parts.schema().isScannable(row.table())) {
       long term = Terms.row(Terms.range(row.table(), row.key()));
       search(
@@ -384,31 +404,36 @@ public final class DependentSearch {
     }
   }
 
-  /** Follows each of a write's cells up to its next set, which comes after a position. */
-  private void findNextSets(Write write, long cells, Position from, Position after, Source source) {
-    var cellsOfRow = new CellsOfRow(write.row(), cells);
+  /**
+   * Follows each of some cells up to its next set, which comes after a position.
+   *
+   * @param write null if no guard on them matters
+   */
+  private void findNextSets(
+      RowRef row, @Nullable Write write, long cells, Position from, Position after, Source source) {
+    var cellsOfRow = new CellsOfRow(row, cells);
     Stretches known = unset.get(cellsOfRow);
     Position start = known == null ? after : known.endFrom(after);
-    Position next = parts.history().next(Terms.row(write.row()), Terms.sets(cells), start);
+    Position next = parts.history().next(Terms.row(row), Terms.sets(cells), start);
     if (next == null || next.clock() > throughClock) {
-      followCells(write, cells, from, Position.END, source);
+      followCells(row, write, cells, from, Position.END, source);
       return;
     }
     Revised setter = actions.apply(next);
-    Write later = setter == null ? null : setter.current().write(write.row());
+    Write later = setter == null ? null : setter.current().write(row);
     long ended = later == null ? 0 : cells & later.setMask();
     if (ended != 0) {
-      followCells(write, ended, from, next, source);
+      followCells(row, write, ended, from, next, source);
     } else {
       unset.computeIfAbsent(cellsOfRow, _ -> new Stretches()).add(start, next);
     }
     if (ended != cells) {
-      tasks.add(() -> findNextSets(write, cells & ~ended, from, next, source));
+      tasks.add(() -> findNextSets(row, write, cells & ~ended, from, next, source));
     }
   }
 
-  private void followCells(Write write, long cells, Position from, Position until, Source source) {
-    RowRef row = write.row();
+  private void followCells(
+      RowRef row, @Nullable Write write, long cells, Position from, Position until, Source source) {
     search(
         new Span(Terms.row(row), Terms.reads(cells), cells, until, source.left()),
         from,
@@ -421,8 +446,14 @@ public final class DependentSearch {
       pass(new Lead.LookUps(reader, source, parts.id(), row, cells, from, until));
     }
     // An effect that is not carried out changes no value, and a guard tells of none.
-    long counters = source.isAction() ? cells & parts.schema().counters(row.table()) : 0;
-    for (long rest = counters; rest != 0; rest &= rest - 1) {
+    if (write != null && source.isAction()) {
+      followGuards(write, cells, from, until, source);
+    }
+  }
+
+  private void followGuards(Write write, long cells, Position from, Position until, Source source) {
+    RowRef row = write.row();
+    for (long rest = cells & parts.schema().counters(row.table()); rest != 0; rest &= rest - 1) {
       int cell = Cells.first(rest);
       long swing =
           write.sets(cell) ? Long.MAX_VALUE : Terms.gap(write.values().get(cell).count(), 0);

@@ -1,6 +1,7 @@
 package dev.unpick.core.partition;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.attach.RuleCells;
 import dev.unpick.core.exec.Code;
 import dev.unpick.core.exec.Executor;
 import dev.unpick.core.history.CounterMarks;
@@ -46,6 +47,7 @@ public record Parts(
     Links<Delivery> calls,
     WaitingCalls waiting,
     Readers readers,
+    RuleCells ruleCells,
     RevocationLog revocations,
     Coverage coverage,
     LastLoss loss,
@@ -86,6 +88,7 @@ public record Parts(
         new Links<>(staging, Spaces.PACKETS, 0, post, Delivery.CODEC),
         new WaitingCalls(staging),
         new Readers(staging, clock),
+        new RuleCells(staging),
         new RevocationLog(staging),
         new Coverage(staging, clock),
         new LastLoss(staging, clock.read()),
