@@ -388,3 +388,9 @@ The reader changed two checks itself:
 |---|---|---|
 | `OrdersInForce` | It ignored every repair with the order `lost`. In seed 223831168323 of `--restarts` a resume lost a repair's stop, and the operator applied it again | Such a repair counts, so the oracle demands its amendments |
 | `CausedChanges` | In seed 112641028549 a posting got another reference, and another action's posting took over the reversal. That is two moves | It counts twice, but only if another effect has changed under one of the two references |
+
+## Bystanders
+
+`PlansInOutagesTest.norDoesOneThatIsOnlySlowToBeDraftedAgain` held the repair of a partition that had nothing to draft, which no longer needs a turn. The agent now has a write there. Its assertions are the same.
+
+Another has read `OrdersInForce.note` and `StatusesOnlyMoveForward` as of 10772a48. The first now counts a repair that is applied again after its lost stop, which it used to ignore: stricter. The second still lets no line fall or vanish.

@@ -8,4 +8,9 @@
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-core-inspect</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-testsupport</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
+  <build><plugins>
+    <!-- ManyNodesTest holds 10,000 partitions, in about 3 GB. -->
+    <plugin><artifactId>maven-surefire-plugin</artifactId>
+      <configuration><argLine>--enable-native-access=ALL-UNNAMED -XX:MaxRAMPercentage=50</argLine></configuration></plugin>
+  </plugins></build>
 </project>

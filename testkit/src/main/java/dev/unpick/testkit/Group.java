@@ -353,6 +353,10 @@ public final class Group {
         : leader.uncommitted().stream().map(Ready::batch).filter(Objects::nonNull).toList();
   }
 
+  long term() {
+    return term;
+  }
+
   boolean areCommitsHeld() {
     return commitsHeld;
   }

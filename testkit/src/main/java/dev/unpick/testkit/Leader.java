@@ -21,6 +21,7 @@ final class Leader {
   private final Group group;
   private final Catalog catalog;
   private final Machine machine;
+  private final long term;
   private final ArrayDeque<Ready> uncommitted = new ArrayDeque<>();
   private final Map<Long, Consumer<Reply>> tickets = new LinkedHashMap<>();
   private long lastTicket;
@@ -35,6 +36,7 @@ final class Leader {
     this.cluster = cluster;
     this.group = group;
     machine = open.apply(new SeededWorkers());
+    term = group.term();
     tickLater();
     turnLater();
   }
@@ -203,7 +205,8 @@ final class Leader {
         cluster.timeline().after(0, () -> onReply.accept(reply));
       }
       case Output.Send send ->
-          cluster.network().sendFromMachine(group.number(), send.group(), send.message());
+          cluster.network().sendFromMachine(group.number(), term, send.group(), send.message());
+      case Output.ToNode bundle -> cluster.network().sendToNode(bundle.bundle());
       case Output.Dispatch dispatch ->
           cluster.dispatch(
               group.number(),

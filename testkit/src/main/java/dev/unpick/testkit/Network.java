@@ -1,7 +1,11 @@
 package dev.unpick.testkit;
 
+import dev.unpick.core.link.Bundle;
+import dev.unpick.model.Catalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Carries messages between groups, as the {@link Conditions} and any holds allow. */
 public final class Network {
@@ -48,6 +52,8 @@ public final class Network {
   private final MemoryCluster cluster;
   private final List<Hold> holds = new ArrayList<>();
 
+  private @Nullable MemoryNodes nodes;
+  private long coordinatorsMessages;
   private int drops;
   private Tap tap = (_, _, _) -> {};
 
@@ -66,20 +72,66 @@ public final class Network {
   public void dropAll() {
     holds.forEach(hold -> hold.held.clear());
     drops++;
+    if (nodes != null) {
+      nodes.dropAll();
+    }
   }
 
   public void setTap(Tap next) {
     tap = next;
   }
 
-  void sendFromMachine(int from, int to, byte[] message) {
-    send(from, to, message, cluster.group(from).commitTime());
+  /** From now on, partitions speak to the coordinator through so many nodes. */
+  public MemoryNodes useNodes(int count) {
+    nodes = new MemoryNodes(cluster, count);
+    return nodes;
+  }
+
+  /** How many messages have been carried from or to the coordinator. A bundle is one. */
+  public long coordinatorsMessages() {
+    return coordinatorsMessages;
+  }
+
+  void sendFromMachine(int from, long term, int to, byte[] message) {
+    long commitTime = cluster.group(from).commitTime();
+    if (nodes != null && to == Catalog.COORDINATOR && !isHeld(from, to)) {
+      nodes.sendToCoordinator(from, term, message, commitTime);
+    } else {
+      send(from, to, message, commitTime);
+    }
     tap.sent(from, to, message);
+  }
+
+  /** A node loses what is for a leader that it does not have. */
+  void sendToNode(byte[] encoded) {
+    int from = Catalog.COORDINATOR;
+    Bundle bundle = Bundle.CODEC.decode(encoded);
+    long commitTime = cluster.coordinator().commitTime();
+    var items = new ArrayList<Bundle.Item>();
+    for (Bundle.Item item : bundle.items()) {
+      if (isHeld(from, item.partition())) {
+        send(from, item.partition(), item.envelope(), commitTime);
+      } else {
+        items.add(item);
+      }
+      tap.sent(from, item.partition(), item.envelope());
+    }
+    carry(
+        from,
+        bundle.items().getFirst().partition(),
+        () ->
+            items.stream()
+                .filter(item -> Objects.requireNonNull(nodes).reaches(bundle, item.partition()))
+                .forEach(item -> deliver(item.partition(), item.envelope(), commitTime)));
   }
 
   /** Sends a message as if a group had. */
   public void send(int from, int to, byte[] message) {
     send(from, to, message, 0);
+  }
+
+  boolean isHeld(int from, int to) {
+    return holds.stream().anyMatch(hold -> hold.route.covers(from, to));
   }
 
   private void send(int from, int to, byte[] message, long commitTime) {
@@ -89,6 +141,20 @@ public final class Network {
         return;
       }
     }
+    carry(from, to, message, commitTime);
+  }
+
+  void carry(int from, int to, byte[] message, long commitTime) {
+    carry(from, to, () -> deliver(to, message, commitTime));
+  }
+
+  private void deliver(int to, byte[] message, long commitTime) {
+    cluster.group(to).commitClock.observe(commitTime);
+    cluster.group(to).receive(message);
+  }
+
+  private void carry(int from, int to, Runnable arrival) {
+    coordinatorsMessages += from == Catalog.COORDINATOR || to == Catalog.COORDINATOR ? 1 : 0;
     int dropsBefore = drops;
     for (long delay : cluster.conditions().messageDelays(from, to)) {
       cluster
@@ -97,8 +163,7 @@ public final class Network {
               delay,
               () -> {
                 if (drops == dropsBefore) {
-                  cluster.group(to).commitClock.observe(commitTime);
-                  cluster.group(to).receive(message);
+                  arrival.run();
                 }
               });
     }

@@ -130,6 +130,7 @@ final class PlansInOutagesTest {
 
   @Test
   void norDoesOneThatIsOnlySlowToBeDraftedAgain() {
+    unpick.as("bot").insert(TERMS, "odd", Map.of("days", 1));
     RepairView read = plan();
     sales.holdRepair(true);
     undo(unrelated);

@@ -14,4 +14,8 @@ public sealed interface Output {
 
   /** For a connector. What it learns comes back as an {@link OutboxCommand.Attempted}. */
   record Dispatch(Attempt attempt) implements Output {}
+
+  /** A bundle from the coordinator, for a node that has sent it one. It may be lost. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record ToNode(String node, byte[] bundle) implements Output {}
 }

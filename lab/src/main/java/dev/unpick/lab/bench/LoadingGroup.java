@@ -123,6 +123,7 @@ final class LoadingGroup {
       case Output.Respond(long ticket, Reply reply) ->
           Objects.requireNonNull(tickets.remove(ticket)).accept(reply);
       case Output.Send send -> loader.group(send.group()).receive(send.message());
+      case Output.ToNode _ -> throw new IllegalStateException("A loader has no nodes");
       case Output.Dispatch(Attempt attempt) ->
           loader.dispatch(attempt, report -> submit(report, _ -> {}));
     }

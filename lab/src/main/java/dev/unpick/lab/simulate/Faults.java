@@ -3,6 +3,7 @@ package dev.unpick.lab.simulate;
 import dev.unpick.model.Catalog;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
+import dev.unpick.testkit.MemoryNodes;
 import dev.unpick.testkit.Network;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,12 +11,14 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Breaks things at random until it is told to stop. Each fault also ends by itself. */
 final class Faults {
 
   private final Dice dice;
   private final MemoryCluster cluster;
+  private final @Nullable MemoryNodes nodes;
   private final List<Consumer<Group>> menu = new ArrayList<>();
   private final long gapMicros;
   private final int maxSkewMillis;
@@ -23,7 +26,8 @@ final class Faults {
   private int count;
   private int unmended;
 
-  Faults(Dice dice, Set<Feature> features, MemoryCluster cluster) {
+  Faults(Dice dice, Set<Feature> features, MemoryCluster cluster, @Nullable MemoryNodes nodes) {
+    this.nodes = nodes;
     this.dice = dice;
     this.cluster = cluster;
     gapMicros =
@@ -138,6 +142,10 @@ final class Faults {
   }
 
   private void takeDown(Group group) {
+    if (nodes != null && dice.percent(30)) {
+      nodes.kill(dice.below(nodes.count())).forEach(led -> mendLater(led::start));
+      return;
+    }
     group.stop(survivors(group));
     mendLater(group::start);
   }

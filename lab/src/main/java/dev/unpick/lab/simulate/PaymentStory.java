@@ -86,7 +86,7 @@ final class PaymentStory {
             Settings.defaults("simulation").withApprovals(policy));
     provider = new PaymentProvider(new Dice(seed, "provider"), this::delivered);
     weather = new Weather(new Dice(seed, "weather"), features, unpick.cluster());
-    faults = new Faults(new Dice(seed, "faults"), features, unpick.cluster());
+    faults = new Faults(new Dice(seed, "faults"), features, unpick.cluster(), null);
     moves = new MovesArePermitted(approvals, policy);
     shown = new StepsAreAsShown(sales, provider);
     unpick.cluster().setConditions(weather);

@@ -16,6 +16,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.oracle.Report;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
+import dev.unpick.testkit.MemoryNodes;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -91,9 +92,11 @@ final class Simulation {
     application = new Application(new Dice(seed, "application"), features);
     cluster = MemoryCluster.start(application.releases().getFirst(), settings());
     var weather = new Weather(new Dice(seed, "weather"), features, cluster);
+    var nodes = new Dice(seed, "nodes");
+    MemoryNodes hosts = nodes.percent(75) ? cluster.network().useNodes(nodes.between(1, 3)) : null;
     receivers =
         new FlakyReceivers(new Dice(seed, "world"), features, application, cluster.receivers());
-    faults = new Faults(new Dice(seed, "faults"), features, cluster);
+    faults = new Faults(new Dice(seed, "faults"), features, cluster, hosts);
     strayHints = new StrayHints(new Dice(seed, "hints"), cluster);
     rollout = new Rollout(new Dice(seed, "rollout"), application, cluster);
     lateService = new LateService(new Dice(seed, "late service"), cluster);

@@ -9,7 +9,10 @@ import dev.unpick.model.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An order about recorded actions. A repair applies a list of them on top of all earlier ones. */
@@ -86,6 +89,36 @@ public sealed interface Ruling {
           unsureMicros,
           only,
           lastClock);
+    }
+
+    /** The same with the cuts of only some partitions. See {@link #cutMattersAfter}. */
+    public Revoke cutIn(Set<Integer> partitions) {
+      if (cuts == null) {
+        return this;
+      }
+      var kept = new TreeMap<Integer, Long>();
+      partitions.stream().filter(cuts::containsKey).forEach(it -> kept.put(it, cuts.get(it)));
+      return new Revoke(
+          principal,
+          sinceMicros,
+          untilMicros,
+          orderedMicros,
+          kept,
+          priorClocks,
+          unsureMicros,
+          only,
+          lastClock);
+    }
+
+    /** Up to this clock value, it means the same for a partition's actions without its cut. */
+    public long cutMattersAfter(int partition) {
+      Long cut = cuts == null ? null : cuts.get(partition);
+      return cut == null
+          ? Long.MAX_VALUE
+          : Stream.of(orderedMicros, unsureMicros)
+              .filter(Objects::nonNull)
+              .mapToLong(micros -> Math.max(0, micros - 1))
+              .reduce(cut, Math::min);
     }
 
     private static @Nullable Map<Integer, Long> entryOf(

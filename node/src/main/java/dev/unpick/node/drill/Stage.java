@@ -151,6 +151,7 @@ final class Stage implements AutoCloseable {
         case Output.Respond(long ticket, Reply reply) ->
             Objects.requireNonNull(tickets.remove(ticket)).accept(reply);
         case Output.Send message -> deliver(message);
+        case Output.ToNode _ -> throw new IllegalStateException("A drill has no nodes");
         case Output.Dispatch(Attempt attempt) -> carryOut(group, attempt);
       }
     }

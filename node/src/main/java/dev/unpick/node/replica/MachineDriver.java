@@ -74,6 +74,9 @@ final class MachineDriver {
 
     void send(Output.Send message);
 
+    /** Only the coordinator sends those. */
+    default void send(Output.ToNode bundle) {}
+
     void dispatch(List<Attempt> attempts);
 
     /** Why new writes must be refused, if they must. */
@@ -423,6 +426,7 @@ final class MachineDriver {
       switch (output) {
         case Output.Respond(long ticket, Reply reply) -> tickets.answer(ticket, reply);
         case Output.Send message -> host.send(message);
+        case Output.ToNode bundle -> host.send(bundle);
         case Output.Dispatch(Attempt attempt) -> attempts.add(attempt);
       }
     }

@@ -7,6 +7,7 @@ import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.link.Bundle;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Outputs;
@@ -44,11 +45,12 @@ public final class Coordinator implements Machine {
   private static final long STEP_MICROS = 2_000;
 
   /** A step visits every partition, and must leave time for taking their reports. */
-  private static final long STEP_MICROS_PER_PARTITION = 10;
+  private static final long STEP_MICROS_PER_PARTITION = 2;
 
-  private static final long QUIET_MICROS_PER_PARTITION = 100;
+  private static final long QUIET_MICROS_PER_PARTITION = 20;
   private static final long QUIET_STEP_MICROS = 50_000;
 
+  private static final int COPIES_ASKED_FOR = 3;
   private static final int MAX_LISTED = 1000;
 
   private final Catalog catalog;
@@ -66,6 +68,7 @@ public final class Coordinator implements Machine {
   private final OutdatedPlans outdated;
   private final StoredProgress storedProgress;
   private final Reports reports;
+  private final Nodes nodes;
   private final OrderPositions moments;
 
   private final Orders orders;
@@ -112,6 +115,7 @@ public final class Coordinator implements Machine {
     lastRestore = new LastRestore(staging);
     webhooks = new WebhookStore(staging, repairStore, trail);
     reports = new Reports(staging, catalog);
+    nodes = new Nodes(reports);
     accounts = new Accounts(repairStore, reports, second);
     moments = new OrderPositions(staging, reports, now);
 
@@ -148,6 +152,7 @@ public final class Coordinator implements Machine {
 
   @Override
   public void submit(long ticket, Command command, long now) {
+    reports.listen(now);
     Reply reply;
     try {
       reply =
@@ -234,7 +239,17 @@ public final class Coordinator implements Machine {
 
   @Override
   public void receive(byte[] message, long now) {
-    Envelope envelope = Envelope.CODEC.decode(message);
+    reports.listen(now);
+    if (Bundle.is(message)) {
+      Bundle bundle = Bundle.CODEC.decode(message);
+      nodes.take(bundle, now);
+      bundle.items().forEach(item -> receive(Envelope.CODEC.decode(item.envelope()), now));
+    } else {
+      receive(Envelope.CODEC.decode(message), now);
+    }
+  }
+
+  private void receive(Envelope envelope, long now) {
     if (!reportValidator.check().admit(envelope, now)) {
       return;
     }
@@ -251,6 +266,13 @@ public final class Coordinator implements Machine {
           }
           news = true;
         }
+      } else if (frame instanceof Frame.Unchanged report) {
+        if (!reports.take(envelope.from(), report, now)) {
+          post.send(envelope.from(), new Frame.Ping());
+        }
+      } else if (frame instanceof Frame.Missed) {
+        directiveSender.missedBy(envelope.from());
+        news = true;
       } else if (frame instanceof Frame.Ping) {
         post.address(envelope.from());
         directiveSender.askedBy(envelope.from());
@@ -284,17 +306,18 @@ public final class Coordinator implements Machine {
 
   @Override
   public Ready drain(long now) {
+    reports.listen(now);
     if (Math.abs(now - steppedAt) >= pauseMicros()) {
       step(now);
     }
     reportValidator.check().stampMessages();
-    return post.drain(staging.seal());
+    return nodes.bundle(post.drain(staging.seal()), now);
   }
 
   private long pauseMicros() {
-    boolean quiet = courses.isEmpty();
+    boolean quiet = courses.isEmpty() && !news;
     return Math.max(
-        quiet && !news ? QUIET_STEP_MICROS : Math.max(STEP_MICROS, reports.gapMicros()),
+        quiet ? QUIET_STEP_MICROS : Math.max(STEP_MICROS, reports.gapMicros()),
         (quiet ? QUIET_MICROS_PER_PARTITION : STEP_MICROS_PER_PARTITION)
             * catalog.partitionCount());
   }
@@ -349,10 +372,19 @@ public final class Coordinator implements Machine {
         overtakers.publishes(repair);
         repair.shares = course.shares();
       }
+      if (repair.phase() == Phase.STARTING) {
+        repair.cutIn = course.mayHaveSlips();
+      }
       repairStore.frontierIssued(repair);
     }
     // With nothing to publish, it would otherwise end before any partition could vouch for it.
-    published &= reports.haveCopied(repair.pendingVersion);
+    if (published && !reports.haveCopied(repair.pendingVersion)) {
+      published = false;
+      reports.partitions().stream()
+          .filter(partition -> !reports.isSilent(partition, now))
+          .limit(COPIES_ASKED_FOR)
+          .forEach(partition -> post.send(partition, new Frame.Store()));
+    }
     boolean waits =
         course.needsApproval()
             || (repair.phase().isApplying()

@@ -7,17 +7,20 @@ import dev.unpick.core.control.Report;
 import dev.unpick.core.control.Version;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Outputs;
-import dev.unpick.core.revocation.RevocationLog;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each partition its directive when it changes, and again now and then in case it was lost.
+ * One with nothing to do is only told that the last still holds.
  */
 final class DirectiveSender {
   private static final long BUSY_MICROS = 100_000;
@@ -49,7 +52,30 @@ final class DirectiveSender {
   private int turn;
   private long directedAt;
 
-  private record Last(Directive directive, Lineage.Mandate mandate, long at, int bytes) {}
+  private List<Object> news = List.of();
+
+  /** Rises whenever that changes. */
+  private long edition;
+
+  private static final class Last {
+    final Directive directive;
+    final Lineage.Mandate mandate;
+    final int bytes;
+
+    /** When it was last sent, or said to be unchanged. */
+    long at;
+
+    // The edition and the report with which the partition was last found to need nothing.
+    long quietUnder;
+    Version quietAfter = Version.NONE;
+
+    Last(Directive directive, Lineage.Mandate mandate, long at, int bytes) {
+      this.directive = directive;
+      this.mandate = mandate;
+      this.at = at;
+      this.bytes = bytes;
+    }
+  }
 
   DirectiveSender(Outputs post, Reports reports, ReportValidator reportValidator) {
     this.reportValidator = reportValidator;
@@ -62,76 +88,149 @@ final class DirectiveSender {
     asking.add(partition);
   }
 
+  void missedBy(int partition) {
+    sent.remove(partition);
+  }
+
   void direct(
       RepairStore repairStore, Map<Long, RepairProgress> courses, long deployment, long now) {
-    CoordinatorState coordinatorState = repairStore.coordinatorState();
-    RevocationLog revocations = repairStore.revocations();
-    List<Long> withheld = repairStore.withheld();
-    Directive.Standing standing = repairStore.summary();
-    boolean redoing = courses.values().stream().anyMatch(RepairProgress::redoes);
-    var unfinished = new HashMap<Integer, Long>();
-    for (Repair repair : repairStore.unfinished()) {
-      repair.unfinishedIn.forEach(partition -> unfinished.put(partition, repair.epoch()));
-    }
-    long furthestClock = reports.furthestClock();
-    long reportGap = reports.updateGap();
+    var round = new Round(repairStore, courses.values(), deployment);
+    edition += round.news.equals(news) ? 0 : 1;
+    news = round.news;
     List<Integer> partitions = reports.partitions();
     long elapsed = Math.clamp(Math.abs(now - directedAt), 1, BUSY_MICROS);
     directedAt = now;
-    long room = redoing ? elapsed * REDO_BYTES_PER_MICRO : STEP_BYTES;
+    long room = round.redoing ? elapsed * REDO_BYTES_PER_MICRO : STEP_BYTES;
     for (int left = partitions.size(); left > 0 && room > 0; left--) {
       int partition = partitions.get(turn);
       turn = (turn + 1) % partitions.size();
-      Report report = reports.of(partition);
-      boolean blocks = report != null && report.blockVersion() == revocations.version();
-      List<Directive.Drive> drives =
-          courses.values().stream().map(course -> course.drive(partition)).toList();
-      boolean current =
-          report != null
-              && blocks
-              && report.lastDone() == coordinatorState.lastDone
-              && report.released() == coordinatorState.released
-              && report.withheld().equals(withheld)
-              && report.drafts().size() == drives.size()
-              && drives.stream().allMatch(drive -> leavesAlone(drive, report));
-      Lineage.Mandate mandate = reportValidator.mandateFor(partition);
-      var directive =
-          new Directive(
-              new Version(mandate.stamp().tenure(), count + 1),
-              report == null ? 0 : report.version().tenure(),
-              report == null ? 0 : report.clock(),
-              deployment,
-              standing,
-              furthestClock,
-              report == null ? List.of() : revocations.after(report.blockVersion()),
-              coordinatorState.followUpsTaken.getOrDefault(partition, 0L),
-              coordinatorState.changedEffects,
-              coordinatorState.nettingLostThrough.getOrDefault(partition, 0L),
-              withheld(withheld, report, redoing),
-              List.copyOf(coordinatorState.awaitingResults),
-              drives,
-              report == null ? List.of() : report.questions(),
-              Expiry.lapseOf(repairStore),
-              reports.callees(partition).digest(),
-              coordinatorState.patchesDone(),
-              unfinished.getOrDefault(partition, 0L),
-              reportGap,
-              report == null ? 0 : report.moves().end(),
-              Accounts.grants(repairStore, partition, report));
       Last last = sent.get(partition);
-      boolean asks = asking.remove(partition);
-      if (last == null
-          || (asks && directive.answeredClock() > last.directive.answeredClock())
-          || mandate.isNewsAfter(last.mandate)
-          || Math.abs(now - last.at) >= pauseAfter(last, current)
-          || isNews(directive, last.directive, report)) {
-        count++;
-        byte[] bytes = ControlCodec.DIRECTIVE.encode(directive);
-        sent.put(partition, new Last(directive, mandate, now, bytes.length));
-        room -= bytes.length;
-        post.send(partition, new Frame.Control(bytes, Lineage.Mandate.CODEC.encode(mandate)));
+      if (last == null || !mayPassOver(partition, last, now)) {
+        room -= direct(partition, last, round, now);
       }
     }
+  }
+
+  /** Most partitions have nothing to do, and a step must not make a directive for each. */
+  private boolean mayPassOver(int partition, Last last, long now) {
+    Report report = reports.of(partition);
+    return last.quietUnder == edition
+        && Math.abs(now - last.at) < QUIET_MICROS
+        && report != null
+        && report.version().equals(last.quietAfter)
+        && !asking.contains(partition);
+  }
+
+  /** Returns how many bytes it has sent. */
+  private int direct(int partition, @Nullable Last last, Round round, long now) {
+    Report report = reports.of(partition);
+    Lineage.Mandate mandate = reportValidator.mandateFor(partition);
+    Directive directive =
+        round.directive(partition, report, new Version(mandate.stamp().tenure(), count + 1));
+    boolean current = report != null && isCurrent(report, directive);
+    boolean asks = asking.remove(partition);
+    if (last == null
+        || (asks && directive.answeredClock() > last.directive.answeredClock())
+        || mandate.isNewsAfter(last.mandate)
+        || isNews(directive, last.directive, report)) {
+      return send(partition, directive, mandate, now);
+    }
+    if (Math.abs(now - last.at) >= pauseAfter(last, current)) {
+      if (!current
+          || !mandate.repeats(last.mandate)
+          || !directive.forBystander().equals(last.directive.forBystander())) {
+        return send(partition, directive, mandate, now);
+      }
+      last.at = now;
+      post.send(partition, new Frame.Unchanged(last.directive.version(), 0, 0));
+    }
+    boolean quiet = report != null && current && report.claims().isEmpty() && !mandate.lossIsOpen();
+    last.quietUnder = quiet ? edition : 0;
+    last.quietAfter = report == null ? Version.NONE : report.version();
+    return 0;
+  }
+
+  private int send(int partition, Directive directive, Lineage.Mandate mandate, long now) {
+    count++;
+    byte[] bytes = ControlCodec.DIRECTIVE.encode(directive);
+    sent.put(partition, new Last(directive, mandate, now, bytes.length));
+    post.send(partition, new Frame.Control(bytes, Lineage.Mandate.CODEC.encode(mandate)));
+    return bytes.length;
+  }
+
+  private static boolean isCurrent(Report report, Directive directive) {
+    Directive.Standing standing = directive.standing();
+    return report.blockVersion() == standing.blockVersion()
+        && report.lastDone() == standing.lastDone()
+        && report.released() == standing.released()
+        && report.withheld().equals(directive.withheld())
+        && report.drafts().size() == directive.drafts().size()
+        && directive.drafts().stream().allMatch(drive -> leavesAlone(drive, report));
+  }
+
+  /** What the directives of one step have in common. */
+  private final class Round {
+    final RepairStore repairStore;
+    final CoordinatorState state;
+    final Collection<RepairProgress> courses;
+    final long deployment;
+    final Directive.Standing standing;
+    final List<Long> withheld;
+    final List<Long> awaitingResults;
+    final boolean redoing;
+    final Map<Integer, Long> unfinished = new HashMap<>();
+    final long reportGap = reports.updateGap();
+
+    /** All of it that a partition with nothing to do must hear of at once. */
+    final List<Object> news;
+
+    Round(RepairStore repairStore, Collection<RepairProgress> courses, long deployment) {
+      this.repairStore = repairStore;
+      this.courses = courses;
+      this.deployment = deployment;
+      state = repairStore.coordinatorState();
+      standing = repairStore.summary();
+      withheld = repairStore.withheld();
+      awaitingResults = List.copyOf(state.awaitingResults);
+      redoing = courses.stream().anyMatch(RepairProgress::redoes);
+      for (Repair repair : repairStore.unfinished()) {
+        repair.unfinishedIn.forEach(partition -> unfinished.put(partition, repair.epoch()));
+      }
+      List<Object> drives = courses.stream().map(RepairProgress::newsForAll).toList();
+      news = List.of(standing, withheld, awaitingResults, deployment, drives);
+    }
+
+    Directive directive(int partition, @Nullable Report report, Version version) {
+      return new Directive(
+          version,
+          report == null ? 0 : report.version().tenure(),
+          report == null ? 0 : report.clock(),
+          deployment,
+          standing,
+          reports.furthestClock(),
+          report == null ? List.of() : repairStore.revocations().after(report.blockVersion()),
+          state.followUpsTaken.getOrDefault(partition, 0L),
+          nettedWith(partition, state),
+          state.nettingLostThrough.getOrDefault(partition, 0L),
+          withheld(withheld, report, redoing),
+          awaitingResults,
+          courses.stream().map(course -> course.drive(partition)).toList(),
+          report == null ? List.of() : report.questions(),
+          Expiry.lapseOf(repairStore),
+          reports.callees(partition).digest(),
+          state.patchesDone(),
+          unfinished.getOrDefault(partition, 0L),
+          reportGap,
+          report == null ? 0 : report.moves().end(),
+          Accounts.grants(repairStore, partition, report));
+    }
+  }
+
+  /** The epochs in which a partition has changed outside effects, as others have. */
+  private static Map<Long, List<Integer>> nettedWith(int partition, CoordinatorState state) {
+    var own = new TreeMap<>(state.changedEffects);
+    own.values().removeIf(partitions -> Collections.binarySearch(partitions, partition) < 0);
+    return own;
   }
 
   private long pauseAfter(Last last, boolean current) {

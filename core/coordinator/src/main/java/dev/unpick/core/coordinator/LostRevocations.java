@@ -37,9 +37,8 @@ final class LostRevocations {
   /**
    * @param changed the states that are new here
    * @param overruled those that stay stricter than another side has had them published
-   * @param finished the repairs that had begun to publish there, and now count as done
-   * @param patched whether a patch, or the end of one, is new here
    * @param finished the repairs that had ended or begun to publish there, and now count as done
+   * @param patched whether a patch, or the end of one, is new here
    */
   record Merge(
       List<PrincipalState> changed,

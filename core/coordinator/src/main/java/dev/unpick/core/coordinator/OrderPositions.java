@@ -23,6 +23,7 @@ final class OrderPositions {
   private final Register<Map<Integer, Long>> stored;
   private final Map<Integer, Long> reported;
   private long savedAt;
+  private long notedAt;
 
   OrderPositions(Staging staging, Reports reports, long now) {
     this.reports = reports;
@@ -39,6 +40,13 @@ final class OrderPositions {
   }
 
   void tick(long now) {
+    if (Math.abs(now - notedAt) >= Reports.SILENT_MICROS / 2) {
+      note(now);
+    }
+  }
+
+  private void note(long now) {
+    notedAt = now;
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
       // One that an earlier leader stored may be weeks old.
@@ -54,7 +62,7 @@ final class OrderPositions {
 
   /** That of an order which is given now, and which some partitions have answered. */
   Ruling.Moment of(Map<Integer, Long> answers, long now) {
-    tick(now);
+    note(now);
     var prior = new TreeMap<>(reported);
     prior.keySet().removeAll(answers.keySet());
     return new Ruling.Moment(

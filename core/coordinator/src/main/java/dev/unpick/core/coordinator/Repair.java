@@ -134,6 +134,12 @@ final class Repair {
   /** Where the partitions were when its revocation was ordered. Null in an earlier format. */
   Ruling.@Nullable Moment moment;
 
+  /**
+   * The partitions whose cuts it puts in force, since requests may have slipped in there. Null for
+   * all. Every partition stores these, and there would otherwise be one for each.
+   */
+  @Nullable Set<Integer> cutIn;
+
   /** For each of its principals that was blocked already, the repair that began that. */
   TreeMap<String, Long> blockedSince = new TreeMap<>();
 

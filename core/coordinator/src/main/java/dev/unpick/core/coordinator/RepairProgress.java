@@ -2,12 +2,14 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Digests;
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Outage;
 import dev.unpick.core.control.Overtaking;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -191,6 +194,20 @@ final class RepairProgress {
                 it -> it != null && it.survey() != null && it.progress(repair.epoch()) != null);
   }
 
+  /** Those that have not said that its revocations' cuts make no difference there. */
+  @Nullable Set<Integer> mayHaveSlips() {
+    if (repair.rulingsOf(Ruling.Revoke.class).stream().allMatch(it -> it.cuts() == null)) {
+      return null;
+    }
+    var partitions = new TreeSet<>(reports.partitions());
+    partitions.removeIf(
+        it -> {
+          Report last = reports.of(it);
+          return last != null && last.withoutSlips().contains(repair.epoch());
+        });
+    return partitions;
+  }
+
   private long fences() {
     long sum = 0;
     for (int partition : reports.partitions()) {
@@ -271,7 +288,10 @@ final class RepairProgress {
     for (int partition : reports.partitions()) {
       Report.Progress progress = reports.of(partition, repair.epoch());
       if (progress != null) {
-        shares.add(new RepairView.Share(partition, repair.epoch(), progress.tally(), uncounted));
+        // One stands for all that have nothing to count.
+        if (shares.isEmpty() || uncounted != null || !progress.tally().equals(Tally.EMPTY)) {
+          shares.add(new RepairView.Share(partition, repair.epoch(), progress.tally(), uncounted));
+        }
       } else if (repair.overtakes()) {
         repair.shares.stream().filter(voted -> voted.partition() == partition).forEach(shares::add);
       }
@@ -365,6 +385,18 @@ final class RepairProgress {
   /** Null unless a seal waits for promises. */
   @Nullable Long sealedAt() {
     return sealing.isPending() ? sealing.sealedAt() : null;
+  }
+
+  /** Changes whenever a partition that is untouched needs its {@link #drive} at once. */
+  Object newsForAll() {
+    Outage outage = rounds.outage();
+    return List.of(
+        repair.epoch(),
+        repair.briefed(),
+        isApplying(),
+        fenceWidth.isWide(),
+        mayGuess,
+        outage == null ? 0 : outage.round());
   }
 
   Directive.Drive drive(int partition) {

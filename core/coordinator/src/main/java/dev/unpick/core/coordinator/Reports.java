@@ -3,6 +3,8 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.flow.Callees;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.NodePost;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -12,16 +14,16 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +43,10 @@ final class Reports {
   private final StateTable<Integer, Report> stored;
   private final StateTable<Integer, Callees> callees;
   private final Register<Long> enlisted;
-  private final Map<Integer, Report> latest = new HashMap<>();
-  private final Map<Integer, Long> heardAt = new HashMap<>();
+
+  /** By partition. Each step passes over them many times. */
+  private final List<Line> lines = new ArrayList<>();
+
   private final Set<Integer> unsaved = new TreeSet<>();
   private List<Integer> partitions = List.of();
   private @Nullable Long furthestClock;
@@ -50,6 +54,15 @@ final class Reports {
   private long gapMicros;
   private long savedAt;
   private long firstHeardAt;
+  private long listenedAt;
+  private long deafMicros;
+
+  private static final class Line {
+    @Nullable Report report;
+
+    /** It is 0 until this leader has taken a report. */
+    long heardAt;
+  }
 
   Reports(Staging staging, Catalog catalog) {
     this.catalog = catalog;
@@ -67,11 +80,19 @@ final class Reports {
             Callees.CODEC);
     enlisted = staging.register(Spaces.CONTROL, Tables.Control.ENLISTED, Codec.NUMBER, 0L);
     for (int partition : partitions()) {
-      Report report = stored.get(partition);
-      if (report != null) {
-        latest.put(partition, report);
-      }
+      line(partition).report = stored.get(partition);
     }
+  }
+
+  private Line line(int partition) {
+    while (lines.size() <= partition) {
+      lines.add(new Line());
+    }
+    return lines.get(partition);
+  }
+
+  private Stream<Report> latest() {
+    return lines.stream().map(line -> line.report).filter(Objects::nonNull);
   }
 
   /** Those of the catalog, and any that a newer cluster file has added and that have spoken. */
@@ -100,38 +121,39 @@ final class Reports {
   }
 
   @Nullable Report of(int partition) {
-    return latest.get(partition);
+    return line(partition).report;
   }
 
   Report.@Nullable Progress of(int partition, long epoch) {
-    Report report = latest.get(partition);
+    Report report = of(partition);
     return report == null ? null : report.progress(epoch);
   }
 
   boolean all(Predicate<Report> test) {
     return partitions().stream()
-        .allMatch(partition -> latest.containsKey(partition) && test.test(latest.get(partition)));
+        .map(this::of)
+        .allMatch(report -> report != null && test.test(report));
   }
 
-  /** Whether any partition has the revocation log up to a version. */
+  /** Whether any partition has stored the revocation log up to a version. */
   boolean haveCopied(long version) {
     return version == 0
         || partitions().isEmpty()
-        || latest.values().stream().anyMatch(report -> report.blockVersion() >= version);
+        || latest().anyMatch(it -> it.blockVersion() >= version && !it.postpones());
   }
 
   /** Whether each partition has reported to this leader. */
   boolean hasHeardAll() {
-    return heardAt.keySet().containsAll(partitions());
+    return partitions().stream().allMatch(partition -> line(partition).heardAt != 0);
   }
 
   long least(ToLongFunction<Report> figure) {
-    return latest.values().stream().mapToLong(figure).min().orElse(Long.MAX_VALUE);
+    return latest().mapToLong(figure).min().orElse(Long.MAX_VALUE);
   }
 
   long furthestClock() {
     if (furthestClock == null) {
-      furthestClock = latest.values().stream().mapToLong(Report::clock).max().orElse(0);
+      furthestClock = latest().mapToLong(Report::clock).max().orElse(0);
     }
     return furthestClock;
   }
@@ -144,8 +166,9 @@ final class Reports {
   /** Sets the gap by how many partitions are repairing, so that a small repair does not wait. */
   long updateGap() {
     int busy = 0;
-    for (Report report : latest.values()) {
-      for (Report.Progress draft : report.drafts()) {
+    for (Line line : lines) {
+      for (Report.Progress draft :
+          line.report == null ? List.<Report.Progress>of() : line.report.drafts()) {
         busy += draft.isIdle() || draft.tally().actions().isEmpty() ? 0 : 1;
       }
     }
@@ -156,7 +179,7 @@ final class Reports {
   /** Those with which a partition has exchanged packets of an open repair. */
   Set<Integer> peersOf(int partition) {
     var peers = new TreeSet<Integer>();
-    Report report = latest.get(partition);
+    Report report = of(partition);
     for (Report.Progress draft : report == null ? List.<Report.Progress>of() : report.drafts()) {
       peers.addAll(draft.sent().keySet());
       peers.addAll(draft.received().keySet());
@@ -165,7 +188,21 @@ final class Reports {
   }
 
   boolean isSilent(int partition, long now) {
-    return now - heardAt.getOrDefault(partition, 0L) > SILENT_MICROS;
+    return now - deafMicros - line(partition).heardAt > SILENT_MICROS;
+  }
+
+  /** Call it in each turn. Nobody is silent for the time in which this leader did not run. */
+  void listen(long now) {
+    if (listenedAt != 0 && now - listenedAt > NodePost.BEAT_MICROS) {
+      deafMicros += now - listenedAt - NodePost.BEAT_MICROS / 2;
+    }
+    listenedAt = now;
+  }
+
+  /** A node says that it leads a partition, whose report may be late. */
+  void isThere(int partition, long now) {
+    Line line = line(partition);
+    line.heardAt = line.heardAt == 0 ? 0 : now - deafMicros;
   }
 
   /** The silent partitions, once this leader has listened for long enough to tell. */
@@ -181,12 +218,12 @@ final class Reports {
   }
 
   void take(int partition, Report report, long now) {
-    Report last = latest.get(partition);
+    Report last = of(partition);
     if (last == null || report.version().replaces(last.version())) {
-      latest.put(partition, report);
+      line(partition).report = report;
       lastSpeaker = Math.max(lastSpeaker, partition);
       furthestClock = null;
-      heardAt.put(partition, now);
+      line(partition).heardAt = now - deafMicros;
       firstHeardAt = firstHeardAt == 0 ? now : firstHeardAt;
       if (report.callees() != null && !report.callees().equals(callees(partition))) {
         callees.put(partition, report.callees());
@@ -201,21 +238,36 @@ final class Reports {
     }
   }
 
+  /** Returns false unless this leader has taken the report that is unchanged. */
+  boolean take(int partition, Frame.Unchanged word, long now) {
+    Report last = of(partition);
+    if (last == null || line(partition).heardAt == 0 || word.last().replaces(last.version())) {
+      return false;
+    }
+    if (word.last().equals(last.version())) {
+      long clock = Math.max(last.clock(), word.clock());
+      line(partition).report = last.at(clock, Math.max(last.pinClock(), word.pinClock()));
+      furthestClock = furthestClock == null ? null : Math.max(furthestClock, clock);
+      isThere(partition, now);
+    }
+    return true;
+  }
+
   /** A new leader would take an older report's claims for the latest, and forget what has left. */
   void outdateClaimsOf(Set<Long> repairs) {
-    latest.forEach(
-        (partition, report) -> {
-          if (!Collections.disjoint(report.claims().keySet(), repairs)) {
-            stored.put(partition, report.withoutClaims());
-          }
-        });
+    for (int partition : partitions()) {
+      Report report = of(partition);
+      if (report != null && !Collections.disjoint(report.claims().keySet(), repairs)) {
+        stored.put(partition, report.withoutClaims());
+      }
+    }
   }
 
   void save(long now) {
     if (Math.abs(now - savedAt) >= SAVE_MICROS) {
       savedAt = now;
       for (int partition : unsaved) {
-        Report report = Objects.requireNonNull(latest.get(partition));
+        Report report = Objects.requireNonNull(of(partition));
         Report saved = stored.get(partition);
         if (saved == null || !promises(saved).equals(promises(report))) {
           stored.put(partition, report);

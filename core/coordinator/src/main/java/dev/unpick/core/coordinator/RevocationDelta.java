@@ -45,7 +45,8 @@ final class RevocationDelta {
 
   private void follow(Ruling.OnPrincipal ruling, List<InForce> inForce, List<Ended> ended) {
     switch (ruling) {
-      case Ruling.Revoke revocation -> {
+      case Ruling.Revoke ordered -> {
+        Ruling.Revoke revocation = repair.cutIn == null ? ordered : ordered.cutIn(repair.cutIn);
         inForce.add(new InForce(repair.id, revocation));
         changed.add(revocation);
       }

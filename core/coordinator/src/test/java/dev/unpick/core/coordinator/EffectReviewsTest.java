@@ -102,7 +102,9 @@ class EffectReviewsTest {
             Map.of(),
             false,
             Map.of(),
-            MovePage.NONE);
+            MovePage.NONE,
+            false,
+            List.of());
     reports.partitions().forEach(partition -> reports.take(partition, report, now));
     return reports;
   }

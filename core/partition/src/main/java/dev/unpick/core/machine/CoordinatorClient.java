@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's dealings with the coordinator: it obeys directives, and sends reports. */
@@ -51,6 +52,12 @@ final class CoordinatorClient {
   private static final long BUSY_MICROS = 100_000;
   private static final long UNTOUCHED_MICROS = 250_000;
   private static final long QUIET_MICROS = 500_000;
+
+  /** A restore does again all the repairs whose ends some partition had not stored. */
+  private static final long POSTPONED_MICROS = 5_000_000;
+
+  private static final long SPREAD_MICROS = 2_000;
+
   private static final int FOLLOW_UPS_PER_REPORT = 2000;
 
   /** While a repair is applied, reports are many. */
@@ -83,6 +90,10 @@ final class CoordinatorClient {
   private final Register<Long> followUpsTaken;
   private final Register<List<Long>> withheld;
   private long reports;
+  private @Nullable Sent last;
+
+  /** The last directive that this leader has followed in full. */
+  private Version followed = Version.NONE;
 
   /** The digest of the callees that the coordinator has stored, or 0. */
   private long storedCallees;
@@ -92,9 +103,12 @@ final class CoordinatorClient {
   private long furthestClock;
   private long reportGap;
   private long reportedAt;
+  private long storedAt;
   private boolean news = true;
   private boolean busy;
   private Lapse lapse = Lapse.NONE;
+
+  private record Sent(Report report, Lineage.Footing footing) {}
 
   CoordinatorClient(
       Parts parts,
@@ -185,6 +199,11 @@ final class CoordinatorClient {
 
   void tick(long now) {
     gossip.tick(now);
+    if (!parts.staging().postpones()) {
+      storedAt = now;
+    } else if (Math.abs(now - storedAt) > POSTPONED_MICROS + parts.id() * SPREAD_MICROS) {
+      parts.staging().stopPostponing();
+    }
     parts.timestamps().tick();
     parts.listings().forgetAnswered(repairs.standing().lastDone());
     new Lapses(parts).tick(lapse);
@@ -226,9 +245,13 @@ final class CoordinatorClient {
   }
 
   void obey(Directive directive, Lineage.Mandate mandate, long now) {
-    Directive.Standing before = repairs.standing();
     Directive.Standing standing = directive.standing();
-    revocations.take(directive.revocations());
+    long lastBlockChange = revocations.lastBlockChange();
+    asBystander(
+        () -> {
+          revocations.take(directive.revocations());
+          return revocations.lastBlockChange() == lastBlockChange;
+        });
     gossip.advertise();
     parts.clock().advance(revocations.lastClock());
     if (revocations.version() < standing.blockVersion() || !mandate.follows(stamp.get())) {
@@ -263,8 +286,16 @@ final class CoordinatorClient {
     }
     parts.questions().confirmed(directive.version().tenure(), directive.questions());
     outbox.abandonNetting(directive.nettingLostThrough());
+    asBystander(() -> !follow(directive, mandate, now));
+  }
+
+  /** Returns whether it has changed anything that others rely on. */
+  private boolean follow(Directive directive, Lineage.Mandate mandate, long now) {
+    Directive.Standing before = repairs.standing();
+    Directive.Standing standing = directive.standing();
+    Set<Long> applying = repairs.applyingEpochs();
     if (repairs.holdsUp(directive, now)) {
-      return;
+      return true;
     }
     // Only now, since the coordinator takes the standing and the epochs to be of this history.
     stamp.setLazily(mandate.stamp());
@@ -304,6 +335,37 @@ final class CoordinatorClient {
       parts.flows().expireBefore(standing.horizon());
     }
     news |= !standing.equals(before);
+    followed = directive.version();
+    // Once it has said that it is idle, its next leader must refuse what may be stale.
+    return !applying.containsAll(repairs.applyingEpochs())
+        || standing.horizon() != before.horizon()
+        || lapses
+        || !directive.grants().isEmpty();
+  }
+
+  /**
+   * A partition that no open repair has touched writes no entry for their progress. If its leader
+   * goes, it is as if it had missed those directives.
+   *
+   * @param work returns whether its changes may be lost so
+   */
+  private void asBystander(BooleanSupplier work) {
+    boolean bystands = reported == null && repairs.areBystanders();
+    parts.staging().lazily(() -> work.getAsBoolean() && bystands && repairs.areBystanders());
+  }
+
+  /** The coordinator needs one stored copy of the revocation log. */
+  void store() {
+    parts.staging().stopPostponing();
+    news = true;
+  }
+
+  void hear(Frame.Unchanged directive, long now) {
+    if (directive.last().equals(followed)) {
+      gossip.directed(now);
+    } else {
+      parts.post().send(Catalog.COORDINATOR, new Frame.Missed());
+    }
   }
 
   /** Partitions that a wrong clock has left far ahead would refuse this one's receipts as stale. */
@@ -333,9 +395,26 @@ final class CoordinatorClient {
     return draft.applying() ? draft.awaiting(unconfirmed) : draft;
   }
 
+  private Frame frameOf(Report report, Lineage.Footing footing) {
+    if (last != null
+        && !(news || busy || gate.awaitsAnswer())
+        && report.repeats(last.report)
+        && footing.equals(last.footing)) {
+      last = new Sent(last.report.at(report.clock(), report.pinClock()), footing);
+      return new Frame.Unchanged(last.report.version(), report.clock(), report.pinClock());
+    }
+    last = new Sent(report, footing);
+    return new Frame.Control(
+        ControlCodec.REPORT.encode(report), Lineage.Footing.CODEC.encode(footing));
+  }
+
   /** Reports if it is time. Call it last before a seal, so that the report matches the batch. */
   void flush(long now) {
-    news |= repairs.flush(now);
+    asBystander(
+        () -> {
+          news |= repairs.flush(now);
+          return true;
+        });
     Map<Long, Claimed> claims = outbox.permits().asked();
     long moveChanges = outbox.permits().moves().changes();
     news |= !claims.equals(lastClaims) || moveChanges != lastMoveChanges;
@@ -388,7 +467,9 @@ final class CoordinatorClient {
             repairs.obstacles(),
             reported != null && reported.isBehind(revocations.version()),
             claims,
-            outbox.permits().moves().page());
+            outbox.permits().moves().page(),
+            repairs.isOpen() && parts.staging().postpones(),
+            repairs.epochsWithoutSlips());
     var footing =
         new Lineage.Footing(
             stamp.get(),
@@ -397,12 +478,7 @@ final class CoordinatorClient {
             parts.loss().foundAt(),
             parts.loss().get(),
             parts.loss().left());
-    parts
-        .post()
-        .send(
-            Catalog.COORDINATOR,
-            new Frame.Control(
-                ControlCodec.REPORT.encode(report), Lineage.Footing.CODEC.encode(footing)));
+    parts.post().send(Catalog.COORDINATOR, frameOf(report, footing));
     if (gate.awaitsAnswer()) {
       parts.post().send(Catalog.COORDINATOR, new Frame.Ping());
     }

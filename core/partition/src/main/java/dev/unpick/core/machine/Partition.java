@@ -329,6 +329,9 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
               now);
           letIn(now);
         }
+        case Frame.Unchanged directive -> coordinatorClient.hear(directive, now);
+        case Frame.Store _ -> coordinatorClient.store();
+        case Frame.Missed _ -> {} // Only the coordinator is told that.
         case Frame.Recall recall ->
             coordinatorClient.recall(Lineage.Recall.CODEC.decode(recall.bytes()));
         case Frame.Review review ->

@@ -17,6 +17,7 @@ import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
+import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
@@ -75,6 +76,7 @@ public final class RepairAttempt {
   private final List<WorkSource> sources;
 
   private boolean news = true;
+  private boolean touched;
 
   RepairAttempt(
       long number,
@@ -254,6 +256,23 @@ public final class RepairAttempt {
         || keys.hasDrafts();
   }
 
+  /** Whether it has never had anything to do. It is asked before any work is done. */
+  boolean isBystander() {
+    touched =
+        touched
+            || isActive()
+            || !tallies.get().equals(Tally.EMPTY)
+            || !messenger.links().received().isEmpty()
+            || publisher.partial().outage() != null
+            || rulings.redoes()
+            || !rulings.changedPatches().isEmpty();
+    return !touched;
+  }
+
+  boolean hasNoSlips() {
+    return rulings.haveNoSlips();
+  }
+
   private Position queuedFrom() {
     return marks.queuedFrom();
   }
@@ -335,6 +354,7 @@ public final class RepairAttempt {
   }
 
   void receive(int from, Frame.Packet packet) {
+    touched = true;
     // Its sender keeps it, and tries again.
     if (messenger.links().arrivedBytes() <= memoryBudget.packets()) {
       messenger.links().receive(from, packet);
@@ -342,6 +362,7 @@ public final class RepairAttempt {
   }
 
   void receive(int from, Frame.Hint hint, long now) {
+    touched = true;
     // A guess notes the real input, which an overtaker may be about to change.
     if (!neighbours.pause(number)) {
       scouting.receive(from, Signal.CODEC.decode(hint.signal()), now);
@@ -372,7 +393,7 @@ public final class RepairAttempt {
   /** One slice. Returns whether there is more to do before the next drain. */
   boolean work(long now) {
     jobs.releaseCommitted();
-    if (rulings.count() == 0 || growth.isFull() || neighbours.obstacle() != null) {
+    if (isBystander() || rulings.count() == 0 || growth.isFull() || neighbours.obstacle() != null) {
       return false;
     }
     if (jobs.hasFinished()) {

@@ -34,8 +34,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's open epochs, and what they mean for live traffic. */
@@ -230,6 +232,24 @@ public final class Repairs {
     return !open.isEmpty();
   }
 
+  /** Whether no open epoch has had anything to do here. */
+  public boolean areBystanders() {
+    return open.isEmpty() || open.values().stream().allMatch(RepairAttempt::isBystander);
+  }
+
+  public Set<Long> applyingEpochs() {
+    return epochsThat(RepairAttempt::isApplying).collect(Collectors.toSet());
+  }
+
+  /** See {@link Report#withoutSlips}. */
+  public List<Long> epochsWithoutSlips() {
+    return epochsThat(RepairAttempt::hasNoSlips).toList();
+  }
+
+  private Stream<Long> epochsThat(Predicate<RepairAttempt> test) {
+    return open.entrySet().stream().filter(it -> test.test(it.getValue())).map(Map.Entry::getKey);
+  }
+
   /** Whether the frontier waits for this partition's clock. */
   public boolean isBounding() {
     return open.values().stream().anyMatch(each -> each.isApplying() && each.isActive());
@@ -265,10 +285,7 @@ public final class Repairs {
 
   /** The epochs that have their rulings. */
   public Set<Long> briefedEpochs() {
-    return open.entrySet().stream()
-        .filter(each -> each.getValue().repair() != 0)
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
+    return epochsThat(each -> each.repair() != 0).collect(Collectors.toSet());
   }
 
   /**

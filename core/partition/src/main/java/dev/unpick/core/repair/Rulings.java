@@ -18,6 +18,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.core.state.Timestamps;
 import dev.unpick.model.Position;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rulings under which one epoch replays, and the queueing of the actions that they name. */
 final class Rulings {
+  /** With more revocations, only jobs search the index, and no partition is a bystander. */
+  private static final int MOST_LOOKED_UP = 64;
+
   private final Register<Directive.Brief> brief;
   private final StateTable<Position, VerdictLog> verdicts;
 
@@ -49,16 +53,19 @@ final class Rulings {
   private final LastLoss lastLoss;
   private final String service;
   private final int partition;
+  private final boolean isAttached;
   private final Deployments deployments;
   private List<Ruling.OnHandler> onHandlers;
   private Patches patches;
   private RulingSet snapshot;
   private long indexedVersion;
+  private @Nullable Boolean noSlips;
 
   Rulings(Parts parts, int space) {
     Staging staging = parts.staging();
     service = parts.service().name();
     partition = parts.id();
+    isAttached = Attached.is(parts.service().service());
     log = parts.revocations();
     history = parts.history();
     timestamps = parts.timestamps();
@@ -103,9 +110,10 @@ final class Rulings {
     for (Ruling.Revoke revocation : count() == 0 ? next.changed() : List.<Ruling.Revoke>of()) {
       long from = Math.min(revocation.earliestClock(partition), timestamps.firstCutBack());
       Position after = Position.before(Math.max(horizon, from));
-      sweeps.add(
-          new Sweep(
-              Terms.principal(revocation.principal()), Terms.PRESENT, after, Long.MAX_VALUE, null));
+      Sweep requests = requestsOf(revocation, after);
+      if (next.changed().size() > MOST_LOOKED_UP || requests.findsAny(history, after)) {
+        sweeps.add(requests);
+      }
     }
     for (long holder : count() == 0 ? RelapseRulings.of(next).revisited() : List.<Long>of()) {
       sweeps.add(
@@ -147,6 +155,29 @@ final class Rulings {
             next.onRepairs(),
             next.withheld()));
     index();
+  }
+
+  private static Sweep requestsOf(Ruling.Revoke revocation, Position after) {
+    long term = Terms.principal(revocation.principal());
+    return new Sweep(term, Terms.PRESENT, after, Long.MAX_VALUE, null);
+  }
+
+  /** Its principals are blocked by now, so this holds for good. A database records late. */
+  boolean haveNoSlips() {
+    if (noSlips == null && count() > 0) {
+      List<Ruling.Revoke> inForce = brief.get().inForce();
+      noSlips =
+          !isAttached
+              && inForce.size() <= MOST_LOOKED_UP
+              && inForce.stream().noneMatch(this::mayHaveSlips);
+    }
+    return Objects.equals(noSlips, true);
+  }
+
+  private boolean mayHaveSlips(Ruling.Revoke revocation) {
+    long clock = revocation.cutMattersAfter(partition);
+    return clock != Long.MAX_VALUE
+        && requestsOf(revocation, Position.after(clock)).findsAny(history, Position.START);
   }
 
   /**

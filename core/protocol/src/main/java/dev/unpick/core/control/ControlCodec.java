@@ -70,6 +70,7 @@ public final class ControlCodec {
         .flag(report.databaseLags())
         .map(report.claims(), Encoder::number, Claimed.CODEC.writer());
     MovePage.CODEC.writer().accept(out, report.moves());
+    out.flag(report.postpones()).list(report.withoutSlips(), Encoder::number);
   }
 
   private static Report readReport(Decoder in) {
@@ -97,7 +98,9 @@ public final class ControlCodec {
         in.hasMore() ? in.map(Decoder::number, Overtaking.Obstacle::read) : Map.of(),
         in.hasMore() && in.flag(),
         in.hasMore() ? in.map(Decoder::number, Claimed.CODEC.reader()) : Map.of(),
-        in.hasMore() ? MovePage.CODEC.reader().apply(in) : MovePage.NONE);
+        in.hasMore() ? MovePage.CODEC.reader().apply(in) : MovePage.NONE,
+        in.hasMore() && in.flag(),
+        in.hasMore() ? in.list(Decoder::number) : List.of());
   }
 
   private static List<ListSize> readQuestions(Decoder in) {

@@ -58,8 +58,36 @@ public record Directive(
     long reportGapMicros,
     long movesCopied,
     Map<Long, Long> grants) {
+  private static final long MINUTE_MICROS = 60_000_000;
+
   public boolean closes(long epoch) {
     return standing.hasBegun(epoch) && drafts.stream().noneMatch(drive -> drive.epoch == epoch);
+  }
+
+  /** What it says to a partition that has no work, so without what moves all the time. */
+  public Directive forBystander() {
+    return new Directive(
+        Version.NONE,
+        leader,
+        0,
+        deployment,
+        standing,
+        furthestClock / MINUTE_MICROS,
+        revocations,
+        followUpsTaken,
+        changedEffects,
+        nettingLostThrough,
+        withheld,
+        awaitingResults,
+        List.of(),
+        questions,
+        lapse,
+        callees,
+        patchesDone,
+        unfinished,
+        drafts.isEmpty() ? reportGapMicros : 0,
+        movesCopied,
+        grants);
   }
 
   /**

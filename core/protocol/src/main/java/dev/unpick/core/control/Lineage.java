@@ -5,6 +5,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,13 @@ public final class Lineage {
     /** Whether a partition that has obeyed as far as a stamp may go on from there. */
     public boolean follows(Stamp obeyed) {
       return obeyed.tenure == stamp.tenure || obeyed.equals(vetted);
+    }
+
+    /** Whether only the coordinator's log has grown since an earlier one. */
+    public boolean repeats(Mandate earlier) {
+      return stamp.mark == earlier.stamp.mark
+          && lossFoundAt == earlier.lossFoundAt
+          && Objects.equals(restore, earlier.restore);
     }
 
     /** Whether the partition could not obey an earlier one, or would act otherwise. */

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * @param survey its answer to an outage
  * @param obstacles by epoch, why it cannot overtake
  * @param databaseLags whether its attached database has yet to enforce {@code blockVersion}
+ * @param postpones no open repair has touched it, and its next leader may lack the latest news of
+ *     them. That one still has every block, and knows which epochs are being applied
+ * @param withoutSlips the epochs whose revocations mean the same here without their cuts
  */
 public record Report(
     Version version,
@@ -53,10 +56,28 @@ public record Report(
     Map<Long, Overtaking.Obstacle> obstacles,
     boolean databaseLags,
     Map<Long, Claimed> claims,
-    MovePage moves) {
+    MovePage moves,
+    boolean postpones,
+    List<Long> withoutSlips) {
 
   /** It asks for nothing to leave. */
   public Report withoutClaims() {
+    return with(version, clock, pinClock, Map.of(), MovePage.NONE);
+  }
+
+  /** The same at another time. */
+  public Report at(long nextClock, long nextPinClock) {
+    return with(version, nextClock, nextPinClock, claims, moves);
+  }
+
+  /** Whether only time has passed since an earlier one. */
+  public boolean repeats(Report earlier) {
+    return pinClock >= earlier.pinClock
+        && earlier.equals(with(earlier.version, earlier.clock, earlier.pinClock, claims, moves));
+  }
+
+  private Report with(
+      Version version, long clock, long pinClock, Map<Long, Claimed> claims, MovePage moves) {
     return new Report(
         version,
         clock,
@@ -79,8 +100,10 @@ public record Report(
         survey,
         obstacles,
         databaseLags,
-        Map.of(),
-        MovePage.NONE);
+        claims,
+        moves,
+        postpones,
+        withoutSlips);
   }
 
   /**
@@ -171,6 +194,11 @@ public record Report(
   public record Span(long through, Position least) {}
 
   public @Nullable Progress progress(long epoch) {
-    return drafts.stream().filter(draft -> draft.epoch == epoch).findFirst().orElse(null);
+    for (Progress draft : drafts) {
+      if (draft.epoch == epoch) {
+        return draft;
+      }
+    }
+    return null;
   }
 }

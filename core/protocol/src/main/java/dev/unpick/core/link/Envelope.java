@@ -1,5 +1,6 @@
 package dev.unpick.core.link;
 
+import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.model.codec.Codec;
@@ -121,6 +122,12 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
               .flag(f.skipped())
               .optional(f.lost(), HistoryLost.CODEC.writer());
       case Frame.Ping _ -> out.number(14);
+      case Frame.Unchanged f ->
+          ControlCodec.VERSION
+              .writer()
+              .accept(out.number(32).number(f.clock()).number(f.pinClock()), f.last());
+      case Frame.Missed _ -> out.number(33);
+      case Frame.Store _ -> out.number(34);
       case Frame.Relayed f -> RelayMessage.write(out.number(30), f.message());
       case Frame.Callers f -> out.number(17).number(f.page()).list(f.callers(), Encoder::position);
       case Frame.LostCallers f ->
@@ -174,6 +181,13 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
       case 18 -> new Frame.LostCallers(in.number(), in.list(Decoder::position));
       case 30 -> new Frame.Relayed(RelayMessage.read(in));
       case 31 -> new Frame.Review(in.bytes());
+      case 32 -> {
+        long clock = in.number();
+        long pinClock = in.number();
+        yield new Frame.Unchanged(ControlCodec.VERSION.reader().apply(in), clock, pinClock);
+      }
+      case 33 -> new Frame.Missed();
+      case 34 -> new Frame.Store();
       default -> throw Decoder.unknown("frame", tag);
     };
   }

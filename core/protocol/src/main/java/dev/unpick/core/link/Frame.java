@@ -1,6 +1,7 @@
 package dev.unpick.core.link;
 
 import dev.unpick.core.control.HistoryLost;
+import dev.unpick.core.control.Version;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -107,6 +108,20 @@ public sealed interface Frame {
 
   /** A report to the coordinator or its directive, and the history that it belongs to. */
   record Control(byte[] bytes, byte[] lineage) implements Frame {}
+
+  /**
+   * The sender's last report or directive still holds.
+   *
+   * @param clock that of a partition, or else 0
+   * @param pinClock the same for its pin, which has not fallen
+   */
+  record Unchanged(Version last, long clock, long pinClock) implements Frame {}
+
+  /** Has a partition commit what it has only in memory. */
+  record Store() implements Frame {}
+
+  /** The partition lacks the directive that is unchanged. */
+  record Missed() implements Frame {}
 
   /** The coordinator's question about revocations that it may have lost, or its answer. */
   record Recall(byte[] bytes) implements Frame {}

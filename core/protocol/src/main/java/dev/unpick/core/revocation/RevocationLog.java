@@ -91,6 +91,7 @@ public final class RevocationLog {
   private long version;
   private long firstVersion = 1;
   private long lastClock;
+  private long lastBlockChange;
   private long digest;
   private long lineage;
   private final Set<Long> hashes = new HashSet<>(Set.of(0L));
@@ -164,6 +165,11 @@ public final class RevocationLog {
     return lastClock;
   }
 
+  /** The version of the last change that bears on live requests, and not only on repairs. */
+  public long lastBlockChange() {
+    return lastBlockChange;
+  }
+
   /** For the changes that are made here from now on. */
   public void setLineage(long lineage) {
     this.lineage = lineage;
@@ -213,6 +219,11 @@ public final class RevocationLog {
   }
 
   private void apply(Change change) {
+    if (change.whole
+        || change.states.stream()
+            .anyMatch(it -> !it.isBlocked() || !current.of(it.principal()).isBlocked())) {
+      lastBlockChange = change.version;
+    }
     current = (change.whole ? Revocations.NONE : current).with(change.states);
     if (change.whole) {
       patchings.clear();

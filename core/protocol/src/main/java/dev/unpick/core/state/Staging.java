@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class Staging {
   private long open;
   private long committed;
   private boolean changed;
+  private boolean postponed;
 
   private record Tag(int space, char letter) {}
 
@@ -221,6 +223,27 @@ public final class Staging {
     changed = true;
   }
 
+  /**
+   * Makes changes that cause no batch if they turn out to be safe to lose, which the work returns.
+   * They then join the next, so a new leader finds all of them or none.
+   */
+  public void lazily(BooleanSupplier work) {
+    boolean wasClean = !changed;
+    if (work.getAsBoolean() && wasClean && changed) {
+      changed = false;
+      postponed = true;
+    }
+  }
+
+  /** Whether some that were made {@link #lazily} are in no batch, and none is due. */
+  public boolean postpones() {
+    return postponed && !changed;
+  }
+
+  public void stopPostponing() {
+    changed |= postponed;
+  }
+
   public boolean hasChanges() {
     return changed;
   }
@@ -261,6 +284,7 @@ public final class Staging {
       expireBefore = 0;
       slicing = Slicing.UNCHANGED;
       changed = false;
+      postponed = false;
     }
     if (batch != null || mayBeFull || heldBytes != heldAtTrim || ++sealsSinceTrim >= IDLE_SEALS) {
       trim();
