@@ -103,17 +103,23 @@ public final class Encoder {
   }
 
   public Encoder bytes(byte[] value) {
-    number(value.length).reserve(value.length);
-    System.arraycopy(value, 0, bytes, size, value.length);
-    size += value.length;
-    return this;
+    return number(value.length).append(value);
+  }
+
+  /** What has been encoded before, with no length before it. */
+  public Encoder append(byte[] encoded) {
+    return append(encoded, encoded.length);
   }
 
   /** What another has written, with no length before it. */
   public Encoder append(Encoder other) {
-    reserve(other.size);
-    System.arraycopy(other.bytes, 0, bytes, size, other.size);
-    size += other.size;
+    return append(other.bytes, other.size);
+  }
+
+  private Encoder append(byte[] encoded, int length) {
+    reserve(length);
+    System.arraycopy(encoded, 0, bytes, size, length);
+    size += length;
     return this;
   }
 

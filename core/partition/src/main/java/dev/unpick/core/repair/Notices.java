@@ -7,7 +7,7 @@ import dev.unpick.core.replay.Message;
 import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.replay.Uses;
 import dev.unpick.core.replay.Visit;
-import dev.unpick.core.state.PendingLog;
+import dev.unpick.core.replay.RemoteCell;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
@@ -36,7 +36,7 @@ final class Notices {
   private final RemoteCellCache remoteCellCache;
 
   /** Those that are kept only because a read may still be on its way, oldest first. */
-  private final ArrayDeque<PendingLog.Entry<RemoteValues.Assignment>> unread = new ArrayDeque<>();
+  private final ArrayDeque<RemoteCell> unread = new ArrayDeque<>();
 
   private final Map<Integer, Position> woken = new HashMap<>();
 
@@ -230,13 +230,13 @@ final class Notices {
 
   /** Call it before each seal. */
   void flush() {
-    for (int left = FORGOTTEN_PER_DRAIN;
-        left > 0
-            && !unread.isEmpty()
-            && !parts.coverage().isRecent(unread.getFirst().item().last().clock());
-        left--) {
-      var old = unread.removeFirst();
-      if (remote.forgetIfUnread(old.item(), () -> giveUp(old.item()))) {
+    for (int left = FORGOTTEN_PER_DRAIN; left > 0 && !unread.isEmpty(); left--) {
+      RemoteValues.Assignment said = unread.getFirst().assignment();
+      if (parts.coverage().isRecent(said.last().clock())) {
+        break;
+      }
+      RemoteCell old = unread.removeFirst();
+      if (remote.forgetIfUnread(old, () -> giveUp(said))) {
         remoteCellCache.release(old);
       }
     }

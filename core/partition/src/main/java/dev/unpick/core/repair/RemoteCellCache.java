@@ -3,7 +3,7 @@ package dev.unpick.core.repair;
 import dev.unpick.core.history.History;
 import dev.unpick.core.replay.BlockWriter;
 import dev.unpick.core.replay.RemoteValues;
-import dev.unpick.core.state.PendingLog;
+import dev.unpick.core.replay.RemoteCell;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
@@ -47,7 +47,7 @@ final class RemoteCellCache {
     return remote;
   }
 
-  PendingLog.Entry<RemoteValues.Assignment> assign(RemoteValues.Assignment said) {
+  RemoteCell assign(RemoteValues.Assignment said) {
     Value value = said.value();
     RemoteValues.Assignment kept =
         value == null || admit(value) ? said : said.storedAt(store(value));
@@ -79,8 +79,8 @@ final class RemoteCellCache {
         address -> history.blocks().value(epoch, address));
   }
 
-  void release(PendingLog.Entry<RemoteValues.Assignment> entry) {
-    log.release(entry.item().key());
+  void release(RemoteCell cell) {
+    log.release(cell);
   }
 
   /** Call it before each seal. */

@@ -2,7 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.replay.RemoteValues.Assignment;
-import dev.unpick.core.replay.RemoteValues.RemoteCell;
+import dev.unpick.core.replay.RemoteCell;
 import dev.unpick.core.state.PendingLog;
 import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.core.state.Register;
@@ -30,9 +30,9 @@ final class RemoteLog {
 
   private final RemoteValues remote;
   private final Staging staging;
-  private final PendingLog<Assignment> log;
+  private final PendingLog<RemoteCell> log;
   private final Register<Long> anySaved;
-  private final SequencedMap<RemoteCell, List<PendingLog.Entry<Assignment>>> logged =
+  private final SequencedMap<RemoteCell, List<PendingLog.Entry<RemoteCell>>> logged =
       new LinkedHashMap<>();
   private final Set<RemoteCell> busy = new HashSet<>();
 
@@ -49,34 +49,42 @@ final class RemoteLog {
     if (anySaved.get() != 0) {
       remote.heedStore();
     }
-    log = new PendingLog<>(staging, space, Tables.Epoch.REMOTE_CELLS, Assignment.CODEC);
-    log.recover(entry -> apply(kept.apply(entry.item()), entry));
+    log = new PendingLog<>(staging, space, Tables.Epoch.REMOTE_CELLS, RemoteCell.CODEC);
+    log.recover(
+        entry -> {
+          Assignment said = kept.apply(entry.item().assignment());
+          apply(RemoteCell.of(said), said, entry);
+        });
   }
 
-  PendingLog.Entry<Assignment> assign(Assignment said) {
-    PendingLog.Entry<Assignment> entry = log.add(said);
-    apply(said, entry);
-    return entry;
+  RemoteCell assign(Assignment said) {
+    RemoteCell packed = RemoteCell.of(said);
+    apply(packed, said, log.add(packed));
+    return packed;
   }
 
-  private void apply(Assignment said, PendingLog.Entry<Assignment> entry) {
+  private void apply(RemoteCell key, Assignment said, PendingLog.Entry<RemoteCell> entry) {
     if (said.last().isBefore(said.first())) {
       return;
     }
-    remote.assign(said);
-    RemoteCell key = said.key();
+    remote.assign(key, said);
     leaving.remove(key);
     if (busy.contains(key)) {
       return;
     }
-    var entries = logged.computeIfAbsent(key, _ -> new ArrayList<>(1));
-    entries.add(entry);
+    var entries = logged.merge(key, List.of(entry), RemoteLog::joined);
     assignments++;
     if (entries.size() > BUSY_ASSIGNMENTS) {
       busy.add(key);
       logged.remove(key);
       assignments -= entries.size();
     }
+  }
+
+  private static <T> List<T> joined(List<T> earlier, List<T> more) {
+    List<T> all = earlier.size() == 1 ? new ArrayList<>(earlier) : earlier;
+    all.addAll(more);
+    return all;
   }
 
   /** Takes a cell's assignments out of the log. */

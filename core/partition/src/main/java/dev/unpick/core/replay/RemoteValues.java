@@ -62,7 +62,7 @@ public final class RemoteValues {
       @Nullable Value value,
       long address) {
     /** Added to the cell's number if an address follows. */
-    private static final int ADDRESSED = Long.SIZE;
+    static final int ADDRESSED = Long.SIZE;
 
     public static final Codec<Assignment> CODEC = new Codec<>(Assignment::write, Assignment::read);
 
@@ -75,8 +75,8 @@ public final class RemoteValues {
       return new Assignment(partition, row, cell, first, last, null, other);
     }
 
-    public RemoteCell key() {
-      return new RemoteCell(partition, row, cell);
+    private Said said() {
+      return new Said(true, value, address);
     }
 
     public Assignment unknown() {
@@ -112,13 +112,53 @@ public final class RemoteValues {
 
   /** One cell's function. Its own lock guards it. */
   private static final class Steps {
-    final NavigableMap<Position, Said> byPoint = new TreeMap<>();
-    int assignments;
+    /** Most cells only ever have one assignment. Null once there is a map. */
+    @Nullable RemoteCell sole;
+
+    private @Nullable NavigableMap<Position, Said> byPoint;
     boolean read;
+
+    NavigableMap<Position, Said> byPoint() {
+      if (byPoint == null) {
+        byPoint = new TreeMap<>();
+        if (sole != null) {
+          assign(sole.assignment());
+          sole = null;
+        }
+      }
+      return byPoint;
+    }
+
+    void assign(RemoteCell packed, Assignment next) {
+      if (sole == null && byPoint == null) {
+        sole = packed;
+      } else {
+        assign(next);
+      }
+    }
+
+    private void assign(Assignment next) {
+      Position end = next.last.successor();
+      var beyond = byPoint().floorEntry(end);
+      byPoint().put(end, beyond == null ? UNCHANGED : beyond.getValue());
+      byPoint().put(next.first, next.said());
+      byPoint().subMap(next.first, false, end, false).clear();
+    }
+
+    Map.@Nullable Entry<Position, Said> floor(Position point) {
+      if (sole == null) {
+        return byPoint == null ? null : byPoint.floorEntry(point);
+      }
+      Assignment only = sole.assignment();
+      if (only.last.isBefore(point)) {
+        return Map.entry(only.last.successor(), UNCHANGED);
+      }
+      return point.isBefore(only.first) ? null : Map.entry(only.first, only.said());
+    }
 
     byte[] encode() {
       var out = new Encoder();
-      byPoint.forEach(
+      byPoint().forEach(
           (point, said) ->
               out.position(point)
                   .flag(said.changed)
@@ -132,7 +172,7 @@ public final class RemoteValues {
       var cell = new Steps();
       cell.read = true;
       for (var in = new Decoder(bytes); in.hasMore(); ) {
-        cell.byPoint.put(
+        cell.byPoint().put(
             in.position(), new Said(in.flag(), in.optional(Decoder::value), in.signed()));
       }
       return cell;
@@ -142,23 +182,6 @@ public final class RemoteValues {
   private record Said(boolean changed, @Nullable Value value, long address) {
     @Nullable Value or(@Nullable Value recorded, LongFunction<Value> blocks) {
       return address != IN_MEMORY ? blocks.apply(address) : changed ? value : recorded;
-    }
-  }
-
-  /** One cell of another partition. */
-  public record RemoteCell(int partition, RowRef row, int cell) {
-    // Written out: a record's own versions are slow until compiled, and a first repair is cold.
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof RemoteCell that
-          && partition == that.partition
-          && cell == that.cell
-          && row.equals(that.row);
-    }
-
-    @Override
-    public int hashCode() {
-      return (row.hashCode() * 31 + cell) * 31 + partition;
     }
   }
 
@@ -191,7 +214,7 @@ public final class RemoteValues {
         Position point,
         @Nullable Value recorded,
         LongFunction<Value> blocks) {
-      var key = new RemoteCell(partition, row, cell);
+      var key = RemoteCell.of(partition, row, cell);
       var read = new Read(key, point);
       Said said = seen.get(read);
       if (said == null) {
@@ -219,7 +242,7 @@ public final class RemoteValues {
       Position point,
       @Nullable Value recorded,
       LongFunction<Value> blocks) {
-    return said(new RemoteCell(partition, row, cell), point, store).or(recorded, blocks);
+    return said(RemoteCell.of(partition, row, cell), point, store).or(recorded, blocks);
   }
 
   private Said said(RemoteCell key, Position point, StoreReader reader) {
@@ -229,31 +252,24 @@ public final class RemoteValues {
 
   /** Whether what was said about a read point took effect before the frontier. */
   public boolean isFinal(int partition, RowRef row, int cell, Position point, Position frontier) {
-    var step = floor(new RemoteCell(partition, row, cell), point, true, store);
+    var step = floor(RemoteCell.of(partition, row, cell), point, true, store);
     return step != null && !frontier.isBefore(step.getKey());
   }
 
   /** Whether anything has been said about any of an assignment's read points. */
   public boolean mentions(Assignment other) {
-    var step = floor(other.key(), other.last, false, store);
+    var step = floor(RemoteCell.of(other.partition, other.row, other.cell), other.last, false, store);
     return step != null && (step.getValue().changed || other.first.isBefore(step.getKey()));
   }
 
-  public void assign(Assignment next) {
-    if (next.last.isBefore(next.first)) {
-      return;
-    }
+  /** The first argument is made of the second, which has at least one point. */
+  public void assign(RemoteCell packed, Assignment next) {
     Steps cell =
         steps.computeIfAbsent(
-            next.key(), key -> Objects.requireNonNullElseGet(stored(key, store), Steps::new));
-    Position end = next.last.successor();
+            packed, key -> Objects.requireNonNullElseGet(stored(key, store), Steps::new));
     // It must be one step to a worker, or a read point beyond the end could get the new value.
     synchronized (cell) {
-      var beyond = cell.byPoint.floorEntry(end);
-      cell.byPoint.put(end, beyond == null ? UNCHANGED : beyond.getValue());
-      cell.byPoint.put(next.first, new Said(true, next.value, next.address));
-      cell.byPoint.subMap(next.first, false, end, false).clear();
-      cell.assignments++;
+      cell.assign(packed, next);
     }
   }
 
@@ -261,17 +277,16 @@ public final class RemoteValues {
    * Takes an assignment back, if it is its cell's only one, nobody has read that, and a test
    * allows.
    */
-  public boolean forgetIfUnread(Assignment only, BooleanSupplier allowed) {
-    RemoteCell key = only.key();
+  public boolean forgetIfUnread(RemoteCell key, BooleanSupplier allowed) {
     Steps cell = steps.get(key);
     if (cell == null) {
       return false;
     }
     synchronized (cell) {
-      if (cell.read || cell.assignments > 1 || !allowed.getAsBoolean()) {
+      if (cell.read || cell.sole == null || !allowed.getAsBoolean()) {
         return false;
       }
-      cell.byPoint.clear();
+      cell.sole = null;
       steps.remove(key);
       return true;
     }
@@ -305,9 +320,7 @@ public final class RemoteValues {
   }
 
   private static byte[] storeKey(RemoteCell key) {
-    return Staging.tagged(
-        Tables.Epoch.REMOTE_STEPS,
-        new Encoder().number(key.partition).row(key.row).number(key.cell).toBytes());
+    return Staging.tagged(Tables.Epoch.REMOTE_STEPS, key.name());
   }
 
   private Map.@Nullable Entry<Position, Said> floor(
@@ -319,7 +332,7 @@ public final class RemoteValues {
     }
     synchronized (cell) {
       cell.read |= reads;
-      return cell.byPoint.floorEntry(point);
+      return cell.floor(point);
     }
   }
 }

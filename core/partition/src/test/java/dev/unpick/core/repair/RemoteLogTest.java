@@ -40,7 +40,7 @@ class RemoteLogTest {
 
   @Test
   void theChangedCellsOfALargeRepairAreNotAllKeptInTheHeap() {
-    var first = new WeakReference<>(log.assign(assignment(0, 10, 20, 7)).item().row());
+    var first = new WeakReference<>(log.assign(assignment(0, 10, 20, 7)));
     for (int row = 1; row < 200_000; row++) {
       log.assign(assignment(row, 10, 20, 7));
       if (row % 1000 == 0) {
@@ -66,7 +66,7 @@ class RemoteLogTest {
         default ->
             said.add(
                 log.assign(assignment(random.nextInt(6), from, from + random.nextInt(30), step))
-                    .item());
+                    .assignment());
       }
       for (int row = 0; row < 6; row++) {
         long clock = said.isEmpty() || random.nextBoolean() ? from : said.getLast().last().clock();

@@ -73,7 +73,8 @@ final class DraftSourceTest {
   }
 
   private void tell(Value value) {
-    remote.assign(new RemoteValues.Assignment(1, LINE, 1, READ_AT, READ_AT, value));
+    var said = new RemoteValues.Assignment(1, LINE, 1, READ_AT, READ_AT, value);
+remote.assign(RemoteCell.of(said), said);
   }
 
   private DraftSource beginJudgement() {

@@ -42,24 +42,35 @@ class RemoteValuesTest {
   }
 
   private void assign(long lastClock, Value value) {
-    values.assign(
-        new RemoteValues.Assignment(
-            1, ROW, 1, Position.after(10), Position.after(lastClock), value));
+    assign(new RemoteValues.Assignment(1, ROW, 1, Position.after(10), Position.after(lastClock), value));
+  }
+
+  private void assign(RemoteValues.Assignment said) {
+    values.assign(RemoteCell.of(said), said);
+  }
+
+  @Test
+  void aValueAtAnAddressIsOfTheSameCell_andOfNoOther() {
+    assign(30, OLD);
+    assign(new RemoteValues.Assignment(1, ROW, 1, Position.after(20), Position.after(40), null).storedAt(2));
+
+    assertThat(values.at(1, ROW, 1, Position.after(19), null, Value::ofCount)).isEqualTo(OLD);
+    assertThat(values.at(1, ROW, 1, Position.after(20), null, Value::ofCount)).isEqualTo(NEW);
+    assertThat(values.at(1, ROW, 2, Position.after(20), null, Value::ofCount)).isNull();
   }
 
   @Test
   void onlyASoleAssignmentThatNobodyHasReadIsForgotten() {
-    var values = new RemoteValues(new MemoryStore(), Spaces.ofEpoch(1));
     Position point = Position.after(5);
     Function<String, RemoteValues.Assignment> said =
         key -> new RemoteValues.Assignment(1, new RowRef(0, key), 1, point, point, Value.Flag.TRUE);
-    List.of("unread", "read", "twice", "twice").forEach(key -> values.assign(said.apply(key)));
+    List.of("unread", "read", "twice", "twice").forEach(key -> assign(said.apply(key)));
     var _ = values.at(1, new RowRef(0, "read"), 1, point, null, Value::ofCount);
 
-    assertThat(values.forgetIfUnread(said.apply("read"), () -> true)).isFalse();
-    assertThat(values.forgetIfUnread(said.apply("twice"), () -> true)).isFalse();
-    assertThat(values.forgetIfUnread(said.apply("unread"), () -> false)).isFalse();
-    assertThat(values.forgetIfUnread(said.apply("unread"), () -> true)).isTrue();
+    assertThat(values.forgetIfUnread(RemoteCell.of(said.apply("read")), () -> true)).isFalse();
+    assertThat(values.forgetIfUnread(RemoteCell.of(said.apply("twice")), () -> true)).isFalse();
+    assertThat(values.forgetIfUnread(RemoteCell.of(said.apply("unread")), () -> false)).isFalse();
+    assertThat(values.forgetIfUnread(RemoteCell.of(said.apply("unread")), () -> true)).isTrue();
     assertThat(values.at(1, new RowRef(0, "unread"), 1, point, null, Value::ofCount)).isNull();
     assertThat(values.at(1, new RowRef(0, "read"), 1, point, null, Value::ofCount))
         .isEqualTo(Value.Flag.TRUE);
