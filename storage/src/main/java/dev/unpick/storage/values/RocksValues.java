@@ -170,7 +170,8 @@ final class RocksValues implements AutoCloseable {
         storedKeys.add(space, hash);
         batch.put(key, value);
         bytes += key.length + value.length;
-      } else if (storedKeys.mayHold(space, hash) && database.keyMayExist(key, null)) {
+      } else if (storedKeys.mayHold(space, hash)
+          && (storedKeys.isFiltered(space) || database.keyMayExist(key, null))) {
         // Most deleted keys were never stored, and their tombstones would slow every scan.
         batch.delete(key);
         bytes += key.length;

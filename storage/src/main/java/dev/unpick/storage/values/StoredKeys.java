@@ -41,6 +41,11 @@ final class StoredKeys {
     return filter != null && Hashing.mayContain(filter, hash);
   }
 
+  /** Whether a key that it may hold is likely to be there. For the flushing thread. */
+  boolean isFiltered(int space) {
+    return filteredSpaces.contains(space);
+  }
+
   void addUnknownKeys(int space) {
     filters.put(space, ANY_KEY);
   }
