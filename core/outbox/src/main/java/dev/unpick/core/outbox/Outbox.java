@@ -22,11 +22,13 @@ import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.StoreReader;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,6 +243,17 @@ public final class Outbox {
       }
     }
     fresh.values().forEach(right -> changes.revise(action, null, right, repair, epoch, now));
+  }
+
+  /** For a job's thread: reads the entries of the effects that a draft changes. */
+  public void prefetch(
+      StoreReader reader, Position action, List<Run.Effect> before, List<Run.Effect> after) {
+    if (!before.equals(after)) {
+      Stream.concat(before.stream(), after.stream())
+          .map(Run.Effect::name)
+          .distinct()
+          .forEach(name -> reader.get(OutboxStore.ENTRIES, OutboxStore.key(id(action, name))));
+    }
   }
 
   /** A draft changes an effect. If that is open, the hold outlives the draft. */

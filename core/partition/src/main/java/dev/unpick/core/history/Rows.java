@@ -4,7 +4,6 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Cells;
-import dev.unpick.model.Hashes;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
@@ -14,7 +13,6 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -25,21 +23,13 @@ import org.jspecify.annotations.Nullable;
 /** The live value of every row: the cell-by-cell fold of published history. */
 public final class Rows {
 
-  private static final int MOST_STRIPES = 1 << 16;
-  private static final int MEMORY_PER_STRIPE = 2048;
-
-  private final Staging staging;
   private final StateTable<RowRef, Cells> rows;
   private final StateTable<RowRef, Boolean> tombstones;
   private final Schema schema;
   private final EmptyStretches empty = new EmptyStretches();
   private ObjLongConsumer<RowRef> onRepaired = (_, _) -> {};
 
-  /** By a row's hash, a batch after which no such row has been put. Empty until it is needed. */
-  private long[] putIn = {};
-
   public Rows(Staging staging, Schema schema) {
-    this.staging = staging;
     this.schema = schema;
     rows = staging.table(Spaces.ROWS, Keys::of, Codec.CELLS);
     tombstones = staging.table(Spaces.TOMBSTONES, Keys::of, Timelines.NO_VALUE);
@@ -49,36 +39,7 @@ public final class Rows {
     return Objects.requireNonNullElse(rows.read(row), Cells.EMPTY);
   }
 
-  /**
-   * Call it before a job starts whose copies of rows are to be used. Returns when that is.
-   *
-   * @param memory the leader's, of which it takes a small part until {@link #endWatch}
-   */
-  public long watch(long memory) {
-    if (putIn.length == 0) {
-      putIn = new long[Math.clamp(memory / MEMORY_PER_STRIPE, 1, MOST_STRIPES)];
-      Arrays.fill(putIn, staging.coveringBatch());
-    }
-    return staging.committedBatch();
-  }
-
-  public void endWatch() {
-    putIn = new long[0];
-  }
-
-  /** Whether a row is surely as a job has found it, given what {@link #watch} had returned. */
-  public boolean isUnchanged(RowRef row, long since) {
-    return putIn.length > 0 && putIn[stripeOf(row)] <= since;
-  }
-
-  private int stripeOf(RowRef row) {
-    return Math.floorMod(Hashes.of(0, row.hashCode()), putIn.length);
-  }
-
   public void put(RowRef row, Cells cells) {
-    if (putIn.length > 0) {
-      putIn[stripeOf(row)] = staging.openBatch();
-    }
     rows.put(row, cells.width() == 0 ? null : cells);
     if (!cells.exists()) {
       remember(row);

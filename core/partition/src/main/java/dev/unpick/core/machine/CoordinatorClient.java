@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 final class CoordinatorClient {
   private static final long NEWS_MICROS = 3_000;
   private static final long BOUNDING_MICROS = 10_000;
+  private static final long BACKLOG_MICROS = 25_000;
   private static final long BUSY_MICROS = 100_000;
   private static final long UNTOUCHED_MICROS = 250_000;
   private static final long QUIET_MICROS = 500_000;
@@ -412,7 +413,7 @@ final class CoordinatorClient {
   void flush(long now) {
     asBystander(
         () -> {
-          news |= repairs.flush(now);
+          news |= repairs.flush(now) && !repairs.hasBacklog();
           return true;
         });
     Map<Long, Claimed> claims = outbox.permits().asked();
@@ -428,6 +429,7 @@ final class CoordinatorClient {
                 : busy || gate.awaitsAnswer()
                     ? BUSY_MICROS
                     : repairs.isOpen() ? UNTOUCHED_MICROS : QUIET_MICROS;
+    pause = !news && repairs.hasBacklog() ? BACKLOG_MICROS : pause;
     if (Math.abs(now - reportedAt) < Math.max(pause, reportGap)) {
       return;
     }

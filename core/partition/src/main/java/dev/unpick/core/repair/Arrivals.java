@@ -9,6 +9,7 @@ import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Tables;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +19,10 @@ import org.jspecify.annotations.Nullable;
  * concern, so that the partition's thread has only to look at what is not committed yet.
  */
 final class Arrivals {
-  private static final int JOB_BYTES = 12 << 10;
+  private static final int JOB_BYTES = 16 << 10;
 
-  /**
-   * Drafting waits while notices do, so they are taken in fewer turns. A chain would lose by it.
-   */
-  private static final int NOTICES_JOB_BYTES = 32 << 10;
+  /** With one at a time, a partition would take only a job's worth in each round trip. */
+  private static final int MOST_JOBS = 4;
 
   private final Parts parts;
   private final long epoch;
@@ -36,7 +35,9 @@ final class Arrivals {
   /** The latest notice that the frontier has not passed, or the start. */
   private final Register<Position> latestNotice;
 
-  private boolean busy;
+  /** Oldest first, which is the order in which their messages are acted on. */
+  private final ArrayDeque<ReadJob> underway = new ArrayDeque<>();
+
   private boolean full;
 
   /** A message and what was found for it. */
@@ -80,21 +81,20 @@ final class Arrivals {
 
   /** Whether a job has messages that are yet to be acted on. */
   boolean isBusy() {
-    return busy;
+    return !underway.isEmpty();
   }
 
   /** Whether more has come than one job takes, while notices are coming. Each has many readers. */
   boolean isBehind() {
-    return busy && full && hasFreshNotice();
+    return isBusy() && full && hasFreshNotice();
   }
 
   Jobs.@Nullable Job next(long through, long now) {
-    if (busy) {
+    if (isBusy() && (underway.size() == MOST_JOBS || links.arrivedBytes() < JOB_BYTES)) {
       return null;
     }
     var packets = new ArrayList<Links.Arrival>();
-    int most = hasFreshNotice() ? NOTICES_JOB_BYTES : JOB_BYTES;
-    for (int bytes = 0; bytes < most; ) {
+    for (int bytes = 0; bytes < JOB_BYTES; ) {
       links.loopBack(parts.id(), now);
       if (!links.hasArrivals()) {
         break;
@@ -102,15 +102,19 @@ final class Arrivals {
       packets.add(links.nextArrival());
       bytes += packets.getLast().packet().messages().length;
     }
-    busy = !packets.isEmpty();
     full = links.hasArrivals();
-    return busy ? new ReadJob(packets, through) : null;
+    if (packets.isEmpty()) {
+      return null;
+    }
+    underway.add(new ReadJob(packets, through));
+    return underway.getLast();
   }
 
   private final class ReadJob implements Jobs.Job {
     private final List<Links.Arrival> packets;
     private final long through;
     private final List<List<Read>> reads = new ArrayList<>();
+    private boolean hasRun;
 
     ReadJob(List<Links.Arrival> packets, long through) {
       this.packets = packets;
@@ -148,12 +152,24 @@ final class Arrivals {
 
     @Override
     public void merge(long now) {
+      hasRun = true;
+      if (hasMoreToMerge()) {
+        underway.remove().takeAll();
+      }
+    }
+
+    /** One that has run sooner than an older one leaves its messages to that one's merge. */
+    @Override
+    public boolean hasMoreToMerge() {
+      return isBusy() && underway.element().hasRun;
+    }
+
+    private void takeAll() {
       for (int index = 0; index < packets.size(); index++) {
         Links.Arrival arrival = packets.get(index);
         reads.get(index).forEach(read -> take(arrival.from(), read));
         links.taken(arrival);
       }
-      busy = false;
     }
 
     private void take(int from, Read read) {

@@ -144,6 +144,8 @@ final class Drafter {
             new Outcome(
                 segment, spill, bench.findings().size(), made, left.isEmpty() ? Map.of() : left));
       }
+      store.keepReads();
+      findings.prefetch(bench.findings(), store);
     }
 
     @Override

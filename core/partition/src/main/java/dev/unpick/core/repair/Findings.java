@@ -16,6 +16,8 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Ancestry;
 import dev.unpick.model.history.Call;
+import dev.unpick.model.store.StoreReader;
+import java.util.List;
 
 /** Acts, on the partition's thread, on what drafting has found. */
 final class Findings {
@@ -89,6 +91,15 @@ final class Findings {
         .forEach(
             (counter, sum) ->
                 tallies.countAdds(parts.service().cellName(counter.table(), counter.cell()), sum));
+  }
+
+  /** For a job's thread: reads what taking its findings will. */
+  void prefetch(List<Finding> found, StoreReader store) {
+    for (Finding finding : found) {
+      if (finding instanceof Finding.Drafted draft) {
+        forecasts.prefetch(draft, store);
+      }
+    }
   }
 
   /** The job saw the actions up to a clock value. */

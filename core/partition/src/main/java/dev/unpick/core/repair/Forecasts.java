@@ -18,6 +18,7 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.store.StoreReader;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,11 @@ final class Forecasts {
 
   @Nullable Holdings holdingsAt(Position position) {
     return holdings.get(position);
+  }
+
+  /** For a job's thread: reads what {@link #redrafted} will. */
+  void prefetch(Finding.Drafted draft, StoreReader store) {
+    outbox.prefetch(store, draft.action().position(), draft.published(), draft.drafted());
   }
 
   void redrafted(Finding.Drafted draft, long now) {

@@ -6,6 +6,7 @@ import dev.unpick.core.history.Fix;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.question.MovedCounter;
 import dev.unpick.core.replay.Finding;
+import dev.unpick.core.replay.Setting;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -13,6 +14,7 @@ import dev.unpick.model.api.Question;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.store.StoreReader;
 import java.util.List;
 
 /**
@@ -43,6 +45,13 @@ final class HandFixes {
             parts.questions().get(question, moved.name()) instanceof MovedCounter earlier
                 ? earlier.then(moved)
                 : moved);
+  }
+
+  /** For a job's thread: reads what {@link #switched} will. */
+  static void prefetch(MovedCounter found, Setting setting, StoreReader store) {
+    String field = setting.schema().fieldName(found.row().table(), found.cell());
+    var question = new Question.Key(setting.rulings().repair(), Question.Kind.FIXED_BY_HAND, field);
+    var _ = setting.questions().committed(store, question, found.name());
   }
 
   /** The same for a counter that a plan has drafted anew. */

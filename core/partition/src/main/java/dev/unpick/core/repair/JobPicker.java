@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which job an attempt starts next. */
 final class JobPicker {
+  private static final long FAR_BEHIND_MICROS = 5_000_000;
+
   private final History history;
   private final Clock clock;
   private final RepairQueue queue;
@@ -44,6 +46,12 @@ final class JobPicker {
 
   boolean isFull() {
     return queue.isFull(scouting.width() != RunAheadWindow.FREE || scouting.isUnderway());
+  }
+
+  /** Whether it runs freely, far behind the present or through many keys that are due. */
+  boolean hasBacklog() {
+    return scouting.width() == RunAheadWindow.FREE
+        && (clock.read() - queue.lowMark().clock() > FAR_BEHIND_MICROS || publisher.hasBacklog());
   }
 
   /** Messages go first: drafting without them would only have to be done again. */

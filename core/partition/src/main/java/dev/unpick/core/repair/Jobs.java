@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.partition.Workers;
 import dev.unpick.core.replay.JobStore;
+import dev.unpick.core.state.Prefetched;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.store.StoreReader;
 import java.util.ArrayDeque;
@@ -29,6 +30,11 @@ final class Jobs {
 
     void merge(long now);
 
+    /** Whether the last merge has left some of it for another turn. */
+    default boolean hasMoreToMerge() {
+      return false;
+    }
+
     /**
      * Whether other work waits for it: live writes, or the next job of its kind. It then goes
      * first.
@@ -45,12 +51,12 @@ final class Jobs {
 
   private static final class Attempt {
     final Job job;
-    final long committedBatch;
+    final Prefetched prefetched;
     @Nullable Throwable failure;
     Workers.@Nullable Room room;
 
-    Attempt(Job job, long committedBatch) {
-      this.committedBatch = committedBatch;
+    Attempt(Job job, Prefetched prefetched) {
+      this.prefetched = prefetched;
       this.job = job;
     }
   }
@@ -72,7 +78,7 @@ final class Jobs {
 
   /** The last batch that every job which is yet to be merged is sure to have found in the store. */
   long seenByAll() {
-    return underway.isEmpty() ? staging.committedBatch() : underway.getFirst().committedBatch;
+    return underway.isEmpty() ? staging.committedBatch() : underway.getFirst().prefetched.since;
   }
 
   void start(Job job) {
@@ -80,7 +86,7 @@ final class Jobs {
   }
 
   void start(Job job, boolean urgent) {
-    var attempt = new Attempt(job, staging.committedBatch());
+    var attempt = new Attempt(job, staging.prefetches().begin(workers.memory()));
     underway.add(attempt);
     Runnable run = () -> finished.add(make(attempt));
     if (urgent) {
@@ -102,7 +108,7 @@ final class Jobs {
   }
 
   private void run(Attempt attempt, StoreReader reader) {
-    var store = new JobStore(reader, workers);
+    var store = new JobStore(reader, workers, attempt.prefetched);
     try {
       attempt.job.run(store);
     } finally {
@@ -119,6 +125,7 @@ final class Jobs {
 
   /** The epoch has closed. The room of a job that is still under way is left to the host. */
   void close() {
+    staging.prefetches().end();
     uncommitted.forEach(merged -> merged.room.release());
   }
 
@@ -128,13 +135,17 @@ final class Jobs {
 
   /** A job that failed may have left its keys' drafts half changed, so it spoils the machine. */
   void mergeOne(long now) {
-    Attempt next = finished.remove();
-    underway.remove(next);
+    Attempt next = finished.element();
     switch (next.failure) {
-      case null -> next.job.merge(now);
+      case null -> staging.prefetches().using(next.prefetched, () -> next.job.merge(now));
       case Error error -> throw error;
       default -> throw (RuntimeException) next.failure;
     }
+    if (next.job.hasMoreToMerge()) {
+      return;
+    }
+    finished.remove();
+    underway.remove(next);
     if (next.room != null) {
       // A batch with no lasting change may never be sealed.
       uncommitted.add(new Merged(next.room, staging.hasChanges() ? staging.openBatch() : 0));

@@ -10,6 +10,7 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.StoreReader;
 import dev.unpick.model.store.Tables;
 
 /** Stores what a job has worked out to publish: entries in history, and rows' repaired values. */
@@ -57,13 +58,11 @@ final class PublicationWriter {
   /**
    * The patch has not seen its key's actions from a position on, which is the end if there are
    * none.
-   *
-   * @param isCurrent whether its copy of the row is known to be the live one
    */
-  void switchRow(Publication.RowPatch patch, boolean isCurrent, Position unseen, Position last) {
+  void switchRow(Publication.RowPatch patch, Position unseen, Position last) {
     RowRef row = patch.row();
     if (patch.change() != null) {
-      Cells repaired = patch.change().applyTo(isCurrent ? patch.stored() : parts.rows().get(row));
+      Cells repaired = patch.change().applyTo(parts.rows().get(row));
       parts.rows().putRepaired(row, repaired, contexts.repair());
       parts.staging().hold((int) repaired.chars());
     }
@@ -77,6 +76,19 @@ final class PublicationWriter {
     fence.switched(row, patch.changed(), last);
     if (!fence.seal().isFinal()) {
       guard.switched(row, patch.changed());
+    }
+  }
+
+  /** For a job's thread: reads what storing a publication will, beyond its rows. */
+  void prefetch(Publication step, Setting setting, StoreReader store) {
+    for (Publication.Published entry : step.entries()) {
+      Publication.Effects effects = entry.effects();
+      if (effects != null) {
+        outbox.prefetch(store, entry.position(), effects.before(), effects.after());
+      }
+    }
+    for (Publication.RowPatch patch : step.rows()) {
+      patch.moved().forEach(counter -> HandFixes.prefetch(counter, setting, store));
     }
   }
 

@@ -28,6 +28,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -231,6 +232,11 @@ final class Publisher {
     return !order().isBefore(frontier()) || jobs > 0 || hasMore;
   }
 
+  /** Whether more keys are due than the jobs so far have taken. */
+  boolean hasBacklog() {
+    return hasMore;
+  }
+
   /** Gives a key the next turn if it may switch, since a live action waits for that. */
   void hurry(@Nullable OpenKey key) {
     if (key != null
@@ -269,7 +275,7 @@ final class Publisher {
       switchedInParts.put(true, entry.position(), 1, entry.ref().address());
     }
     for (Publication.RowPatch patch : part.rows()) {
-      writer.switchRow(patch, false, Position.after(setting.through()), rest.status().last());
+      writer.switchRow(patch, Position.after(setting.through()), rest.status().last());
     }
     keys.switchedPart(key, rest);
     publishedIn = parts.staging().coveringBatch();
@@ -284,7 +290,7 @@ final class Publisher {
     var actions = new WideActions(parts.history()::get);
     for (var each = rows.iterator(); each.hasNext() && !quota.isSpent(); ) {
       Publication.RowPatch patch = rest.patch(each.next(), parts.history(), keys.store(), actions);
-      writer.switchRow(patch, true, Position.END, status.last());
+      writer.switchRow(patch, Position.END, status.last());
       quota.spend(patch.chars());
       switched.add(patch.row());
     }
@@ -297,11 +303,16 @@ final class Publisher {
     private final List<Lease> leases;
     private final List<Publication.Progress> steps;
     private final int items;
-    private final long startedAt = parts.rows().watch(parts.workers().memory());
     private final List<Publication> publications = new ArrayList<>();
+    private final Queue<Slice> slices = new ArrayDeque<>();
+    private int merged;
 
-    /** Those of all its keys, in position order, which is how the index lies. */
-    private final List<Publication.Published> entries = new ArrayList<>();
+    /**
+     * What one turn merges: the keys up to an index.
+     *
+     * @param entries theirs, in position order, which is how the index lies
+     */
+    private record Slice(int end, List<Publication.Published> entries) {}
 
     PublishJob(
         Setting setting,
@@ -324,27 +335,44 @@ final class Publisher {
 
     @Override
     public void run(JobStore store) {
+      store.keepReads();
       var bench = new JobResources(setting, store);
       // It is a little more than was expected, so that few keys need a second step.
       var quota = Quota.page(items + items / 4);
-      for (int index = 0; index < leases.size(); index++) {
+      var entries = new ArrayList<Publication.Published>();
+      for (int index = 0, cost = 0; index < leases.size(); index++) {
         var view = new KeyView(bench, leases.get(index).open(store));
         if (!quota.isSpent()) {
           FinalRows known = leases.get(index).key.finalRows;
-          publications.add(Publication.of(view, steps.get(index), known, frontier, quota));
-          entries.addAll(publications.getLast().entries());
+          Publication step = Publication.of(view, steps.get(index), known, frontier, quota);
+          writer.prefetch(step, setting, store);
+          publications.add(step);
+          entries.addAll(step.entries());
+          cost += step.cost();
+        }
+        if (cost >= 2 * items || index == leases.size() - 1) {
+          entries.sort(Comparator.comparing(Publication.Published::position));
+          slices.add(new Slice(index + 1, entries));
+          entries = new ArrayList<>();
+          cost = 0;
         }
       }
-      entries.sort(Comparator.comparing(Publication.Published::position));
+    }
+
+    @Override
+    public boolean hasMoreToMerge() {
+      return !slices.isEmpty();
     }
 
     @Override
     public void merge(long now) {
-      jobs--;
-      for (Publication.Published entry : entries) {
+      Slice slice = slices.remove();
+      jobs -= slices.isEmpty() ? 1 : 0;
+      for (Publication.Published entry : slice.entries) {
         writer.publish(entry, setting, now);
       }
-      for (int index = 0; index < leases.size(); index++) {
+      while (merged < slice.end) {
+        int index = merged++;
         Lease lease = leases.get(index);
         OpenKey key = lease.key;
         key.progress = lease.progress;
@@ -362,8 +390,7 @@ final class Publisher {
       for (int index = 0; index < step.rows().size(); index++) {
         Publication.RowPatch patch = step.rows().get(index);
         if (!keys.hasSwitchedEarly(key, patch.row())) {
-          boolean isCurrent = parts.rows().isUnchanged(patch.row(), startedAt);
-          writer.switchRow(patch, isCurrent, firstUnseen(key, patch.row()), step.status().last());
+          writer.switchRow(patch, firstUnseen(key, patch.row()), step.status().last());
         }
       }
       if (step.switched()) {

@@ -2,8 +2,8 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.history.History;
 import dev.unpick.core.replay.BlockWriter;
-import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.replay.RemoteCell;
+import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;

@@ -1,8 +1,8 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.replay.RemoteCell;
 import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.replay.RemoteValues.Assignment;
-import dev.unpick.core.replay.RemoteCell;
 import dev.unpick.core.state.PendingLog;
 import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.core.state.Register;

@@ -423,6 +423,10 @@ public final class RepairAttempt {
     return (scanned || jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
   }
 
+  boolean hasBacklog() {
+    return !jobs.isIdle() && picker.hasBacklog();
+  }
+
   boolean overtakes() {
     return neighbours.overtakes();
   }
@@ -482,7 +486,6 @@ public final class RepairAttempt {
     jobs.close();
     neighbours.closed(number, queue.used(), publisher.hasPublished());
     parts.serials().stopSharing();
-    parts.rows().endWatch();
     parts.questions().epochClosed(repair(), isApplying());
     parts.staging().drop(Spaces.ofEpoch(number));
     // The listing of a kept epoch counts as published, so one with only drafts must go.

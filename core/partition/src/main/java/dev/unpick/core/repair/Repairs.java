@@ -255,6 +255,11 @@ public final class Repairs {
     return open.values().stream().anyMatch(each -> each.isApplying() && each.isActive());
   }
 
+  /** Whether nothing that the coordinator could answer to a report would let work here go on. */
+  public boolean hasBacklog() {
+    return !open.isEmpty() && open.values().stream().allMatch(RepairAttempt::hasBacklog);
+  }
+
   public List<Report.Progress> progress(long now) {
     return open.values().stream().map(each -> each.progress(now)).toList();
   }

@@ -136,7 +136,7 @@ public final class FinalRows {
         wrong == 0
             ? null
             : new Write(row.ref, wrong & ~counters, wrong & counters, values, Cells.EMPTY, false),
-        wrong == 0 ? Cells.EMPTY : history.row(row.ref),
+        wrong == 0 ? 0 : history.row(row.ref).chars(),
         swing,
         shifts,
         row.changed,

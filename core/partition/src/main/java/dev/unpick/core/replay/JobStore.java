@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.partition.Workers;
+import dev.unpick.core.state.Prefetched;
 import dev.unpick.model.Quota;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.StoreReader;
@@ -23,7 +24,11 @@ public final class JobStore implements StoreReader {
   private Workers.@Nullable Room room;
   private long bytes;
 
-  public JobStore(StoreReader store, Workers workers) {
+  private final Prefetched prefetched;
+  private boolean keepsReads;
+
+  public JobStore(StoreReader store, Workers workers, Prefetched prefetched) {
+    this.prefetched = prefetched;
     this.store = store;
     this.workers = workers;
     allowance = workers.jobBytes();
@@ -54,6 +59,11 @@ public final class JobStore implements StoreReader {
     return value != null ? value : loader.get();
   }
 
+  /** The job's merge is likely to need what it reads from now on. */
+  public void keepReads() {
+    keepsReads = true;
+  }
+
   /** The job has run. Returns the room that it still takes, if it is a large one. */
   public Workers.@Nullable Room finish() {
     if (room != null) {
@@ -64,7 +74,11 @@ public final class JobStore implements StoreReader {
 
   @Override
   public byte @Nullable [] get(int space, byte[] key) {
-    return weighed(() -> store.get(space, key));
+    byte[] value = weighed(() -> store.get(space, key));
+    if (keepsReads) {
+      prefetched.add(space, key, value);
+    }
+    return value;
   }
 
   @Override

@@ -4,7 +4,6 @@ import dev.unpick.core.history.CounterShift;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.history.WideActions;
 import dev.unpick.core.question.MovedCounter;
-import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
@@ -39,6 +38,10 @@ public record Publication(
     Segment.Status status,
     boolean switched,
     @Nullable FinalRows rest) {
+  // What storing one costs the partition's thread, in plain entries or rows.
+  private static final int EFFECT_COST = 12;
+  private static final int COUNTER_COST = 5;
+
   static final Comparator<RowRef> ROW_ORDER =
       (one, other) ->
           one.table() != other.table()
@@ -101,7 +104,7 @@ public record Publication(
    * Takes a row from its recorded values to its repaired ones.
    *
    * @param change null if its live values are right
-   * @param stored the row as the job found it
+   * @param storedChars the size of the row as the job found it
    * @param swing a bound on how far its counters have moved
    * @param shifts of the counters that have differed anywhere
    * @param changed the cells that have differed anywhere
@@ -109,16 +112,28 @@ public record Publication(
   public record RowPatch(
       RowRef row,
       @Nullable Write change,
-      Cells stored,
+      long storedChars,
       long swing,
       List<CounterShift> shifts,
       long changed,
       List<MovedCounter> moved) {
     public long chars() {
-      return stored.chars()
+      return storedChars
           + (change == null ? 0 : change.values().chars())
           + shifts.stream().mapToLong(CounterShift::bytes).sum();
     }
+  }
+
+  /** About what merging it takes, with a plain entry or row as 1. */
+  public int cost() {
+    int cost = 0;
+    for (Published entry : entries) {
+      cost += entry.effects == null ? 1 : EFFECT_COST;
+    }
+    for (RowPatch row : rows) {
+      cost += 1 + COUNTER_COST * row.moved.size();
+    }
+    return cost;
   }
 
   /**

@@ -158,12 +158,13 @@ public final class RemoteValues {
 
     byte[] encode() {
       var out = new Encoder();
-      byPoint().forEach(
-          (point, said) ->
-              out.position(point)
-                  .flag(said.changed)
-                  .optional(said.value, Encoder::value)
-                  .signed(said.address));
+      byPoint()
+          .forEach(
+              (point, said) ->
+                  out.position(point)
+                      .flag(said.changed)
+                      .optional(said.value, Encoder::value)
+                      .signed(said.address));
       return out.toBytes();
     }
 
@@ -172,8 +173,8 @@ public final class RemoteValues {
       var cell = new Steps();
       cell.read = true;
       for (var in = new Decoder(bytes); in.hasMore(); ) {
-        cell.byPoint().put(
-            in.position(), new Said(in.flag(), in.optional(Decoder::value), in.signed()));
+        cell.byPoint()
+            .put(in.position(), new Said(in.flag(), in.optional(Decoder::value), in.signed()));
       }
       return cell;
     }
@@ -258,7 +259,8 @@ public final class RemoteValues {
 
   /** Whether anything has been said about any of an assignment's read points. */
   public boolean mentions(Assignment other) {
-    var step = floor(RemoteCell.of(other.partition, other.row, other.cell), other.last, false, store);
+    var step =
+        floor(RemoteCell.of(other.partition, other.row, other.cell), other.last, false, store);
     return step != null && (step.getValue().changed || other.first.isBefore(step.getKey()));
   }
 

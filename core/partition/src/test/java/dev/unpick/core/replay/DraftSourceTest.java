@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.Settings;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Workers;
+import dev.unpick.core.state.Prefetched;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -74,7 +75,7 @@ final class DraftSourceTest {
 
   private void tell(Value value) {
     var said = new RemoteValues.Assignment(1, LINE, 1, READ_AT, READ_AT, value);
-remote.assign(RemoteCell.of(said), said);
+    remote.assign(RemoteCell.of(said), said);
   }
 
   private DraftSource beginJudgement() {
@@ -116,7 +117,7 @@ remote.assign(RemoteCell.of(said), said);
             false,
             true);
     return new KeyView(
-        new JobResources(setting, new JobStore(store, Workers.INLINE)),
+        new JobResources(setting, new JobStore(store, Workers.INLINE, new Prefetched(0))),
         new KeyDraft("line", List.of(), store, 4));
   }
 }

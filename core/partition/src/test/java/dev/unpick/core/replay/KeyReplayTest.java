@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.Settings;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Workers;
+import dev.unpick.core.state.Prefetched;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
@@ -72,7 +73,8 @@ final class KeyReplayTest {
     var answers = new ArrayList<Long>();
 
     for (int job = 1; job <= 100 && !queue.isEmpty(); job++) {
-      var bench = new JobResources(setting(job), new JobStore(store, Workers.INLINE));
+      var bench =
+          new JobResources(setting(job), new JobStore(store, Workers.INLINE, new Prefetched(0)));
       new KeyReplay(bench, draft, queue).run(Position.END, 1);
       for (Finding finding : bench.findings()) {
         answers.add(((Message.Answer) ((Finding.Send) finding).message()).values().get(1).count());

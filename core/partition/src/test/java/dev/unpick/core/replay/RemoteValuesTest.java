@@ -42,7 +42,9 @@ class RemoteValuesTest {
   }
 
   private void assign(long lastClock, Value value) {
-    assign(new RemoteValues.Assignment(1, ROW, 1, Position.after(10), Position.after(lastClock), value));
+    assign(
+        new RemoteValues.Assignment(
+            1, ROW, 1, Position.after(10), Position.after(lastClock), value));
   }
 
   private void assign(RemoteValues.Assignment said) {
@@ -52,7 +54,9 @@ class RemoteValuesTest {
   @Test
   void aValueAtAnAddressIsOfTheSameCell_andOfNoOther() {
     assign(30, OLD);
-    assign(new RemoteValues.Assignment(1, ROW, 1, Position.after(20), Position.after(40), null).storedAt(2));
+    assign(
+        new RemoteValues.Assignment(1, ROW, 1, Position.after(20), Position.after(40), null)
+            .storedAt(2));
 
     assertThat(values.at(1, ROW, 1, Position.after(19), null, Value::ofCount)).isEqualTo(OLD);
     assertThat(values.at(1, ROW, 1, Position.after(20), null, Value::ofCount)).isEqualTo(NEW);

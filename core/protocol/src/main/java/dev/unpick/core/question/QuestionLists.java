@@ -163,25 +163,25 @@ public final class QuestionLists {
   /** By repair, how the counter of a field and a key has been moved. Any thread may ask. */
   public Map<Long, MovedCounter> moves(StoreReader store, String subject, String name) {
     var found = new TreeMap<Long, MovedCounter>();
-    heads.forEach(
-        (question, head) -> {
-          byte[] bytes =
-              question.kind() == Question.Kind.FIXED_BY_HAND
-                      && question.subject().equals(subject)
-                      && head.plan == 0
-                  ? store.get(
-                      Spaces.QUESTIONS,
-                      Staging.tagged(
-                          Tables.Questions.LIST_ENTRIES,
-                          new Place(head.number, Section.ALL, name).key()))
-                  : null;
-          if (bytes != null) {
-            found.put(
-                question.repair(),
-                ((MovedCounter) ListEntry.CODEC.decode(bytes)).endingAt(endOf(question)));
-          }
-        });
+    for (Question.Key question : heads.keySet()) {
+      if (question.kind() == Question.Kind.FIXED_BY_HAND
+          && question.subject().equals(subject)
+          && committed(store, question, name) instanceof MovedCounter moved) {
+        found.put(question.repair(), moved.endingAt(endOf(question)));
+      }
+    }
     return found;
+  }
+
+  /** An entry that is no plan's, as a store has it. Any thread may ask. */
+  public @Nullable ListEntry committed(StoreReader store, Question.Key question, String name) {
+    Head head = heads.get(question);
+    if (head == null || head.plan != 0) {
+      return null;
+    }
+    byte[] key = new Place(head.number, Section.ALL, name).key();
+    byte[] bytes = store.get(Spaces.QUESTIONS, Staging.tagged(head.tag(), key));
+    return bytes == null ? null : ListEntry.CODEC.decode(bytes);
   }
 
   private void replace(Question.Key question, String name, @Nullable ListEntry entry) {

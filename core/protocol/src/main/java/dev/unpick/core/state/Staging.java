@@ -39,6 +39,7 @@ public final class Staging {
   private List<Batch.Put> puts = new ArrayList<>();
   private List<Batch.Clear> clears = new ArrayList<>();
   private List<Batch.Append> records = new ArrayList<>();
+  private final Prefetches prefetches = new Prefetches(this);
   private final Encoder scratch = new Encoder();
   private long heldBytes;
   private long heldAtTrim;
@@ -74,6 +75,10 @@ public final class Staging {
 
   public Store store() {
     return store;
+  }
+
+  public Prefetches prefetches() {
+    return prefetches;
   }
 
   public int cacheEntries() {

@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  * kept across a drain, when the cache may let it go.
  */
 public final class StateTable<K, V> {
-  /** What an entry is taken to weigh beside its encoded bytes, and on average in all. */
-  private static final int OVERHEAD_BYTES = 64;
+  /** An entry's half a dozen objects, which each collection copies, beside its encoded bytes. */
+  private static final int OVERHEAD_BYTES = 256;
 
-  private static final int AVERAGE_BYTES = 128;
+  private static final int BYTES_PER_CACHE_ENTRY = 128;
   private static final int MOST_PAGE = 4096;
 
   /** A table with less has nothing worth giving up for the others. */
@@ -106,7 +106,7 @@ public final class StateTable<K, V> {
     this.encoder = encoder;
     this.decoder = decoder;
     everPut = staging.beganEmpty(space) ? new KeyFilter(staging::filterBytes) : null;
-    capacityBytes = (long) entries * AVERAGE_BYTES;
+    capacityBytes = (long) entries * BYTES_PER_CACHE_ENTRY;
   }
 
   int space() {
@@ -143,7 +143,7 @@ public final class StateTable<K, V> {
   /** The cache learns of a slot only when it is whole, since a read may end in any error. */
   private Slot<K, V> load(K key) {
     var slot = new Slot<K, V>(key, keyBytes.apply(key));
-    byte[] bytes = staging.store().get(space, slot.bytes);
+    byte[] bytes = staging.prefetches().load(space, slot.bytes);
     slot.stored = bytes != null;
     if (bytes != null) {
       staging.hold(bytes.length);
@@ -186,6 +186,7 @@ public final class StateTable<K, V> {
     if (!slot.dirty) {
       slot.dirty = true;
       open.slots.add(slot);
+      staging.prefetches().put(space, slot.bytes);
       staging.rewrite(QuotaMeter.excess(slot.weight));
     }
   }
