@@ -96,6 +96,14 @@ public final class Json {
 
   private Json() {}
 
+  /** Builds the codecs of some types, which their first use would otherwise wait for. */
+  public static void prepare(Class<?>... types) {
+    for (Class<?> type : types) {
+      var _ = MAPPER.readerFor(type);
+      var _ = MAPPER.writerFor(type);
+    }
+  }
+
   public static String write(@Nullable Object value) {
     // A handler may pass null as a payload.
     String plain = value == null ? null : PlainJson.write(value);

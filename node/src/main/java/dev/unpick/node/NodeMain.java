@@ -1,5 +1,7 @@
 package dev.unpick.node;
 
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.ProcessLocale;
 import dev.unpick.node.replica.StopLimits;
 import java.io.IOException;
@@ -8,6 +10,8 @@ import java.nio.file.Path;
 import java.security.Security;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.slf4j.LoggerFactory;
 
 /** A node's process. SIGTERM is a planned stop. */
@@ -25,30 +29,47 @@ public final class NodeMain {
 
   public static void main(String[] arguments) throws InterruptedException {
     ProcessLocale.pin();
-    // A peer may move, and the JDK would remember its address, or that it had none, for up to 30 s.
-    Security.setProperty("networkaddress.cache.ttl", "1");
-    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     if (arguments.length != 2) {
       System.err.println("Give the cluster file and the node's name");
       System.exit(MISTAKE);
     }
-    prepareProcess();
+    var prepared = new FutureTask<>(NodeMain::prepareBeside);
+    Thread.ofPlatform().name("head-start").start(prepared);
     try {
-      var node = new RestartingNode(Path.of(arguments[0]), arguments[1], true);
+      Cluster cluster;
+      try {
+        cluster = ClusterFile.read(Path.of(arguments[0]));
+      } finally {
+        prepared.get();
+      }
+      HeadStart.withJson();
+      var node = new RestartingNode(cluster, arguments[1], true);
       stopOnExit(node::close, StopLimits.EXIT);
       node.run();
     } catch (IOException | IllegalArgumentException e) {
       Logs.end();
       System.err.println(e.getMessage());
       System.exit(MISTAKE);
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("The process could not be set up", e);
     }
     new CountDownLatch(1).await();
+  }
+
+  /** Reading the cluster file needs none of this: it logs nothing, and looks up no name. */
+  private static boolean prepareBeside() throws InterruptedException {
+    // A peer may move, and the JDK would remember its address, or that it had none, for up to 30 s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    prepareProcess();
+    return true;
   }
 
   /** The start cache's training run does this too, so that it is quick. */
   public static void prepareProcess() throws InterruptedException {
     Logs.toStandardOutputAsJson();
     Thread.setDefaultUncaughtExceptionHandler(NodeMain::halt);
+    HeadStart.withoutJson();
     HeapWatch.start();
     CarrierWatch.start();
   }

@@ -23,11 +23,11 @@ final class RestartingNode implements AutoCloseable {
   private volatile Node node;
   private boolean closed;
 
-  RestartingNode(Path file, String name, boolean drills) throws IOException {
-    this.file = file;
+  RestartingNode(Cluster cluster, String name, boolean drills) throws IOException {
+    file = cluster.file();
     this.name = name;
     this.drills = drills;
-    node = start();
+    node = start(cluster);
   }
 
   /** Blocks for as long as the node runs. It throws if the node cannot start again. */
@@ -51,7 +51,7 @@ final class RestartingNode implements AutoCloseable {
     }
     LOG.info("Restarting, to run what was deployed");
     close();
-    node = start();
+    node = start(ClusterFile.read(file));
     closed = false;
     return true;
   }
@@ -68,8 +68,7 @@ final class RestartingNode implements AutoCloseable {
     ProcessImage.replaceWith(command);
   }
 
-  private Node start() throws IOException {
-    Cluster cluster = ClusterFile.read(file);
+  private Node start(Cluster cluster) throws IOException {
     LastSwitch.successor(cluster, cluster.nodeOrThrow(name)).ifPresent(this::switchTo);
     Node started = Node.startFromJars(cluster, name, Fuel::refill);
     var _ =

@@ -171,7 +171,7 @@ class RolloutTest {
   }
 
   static RestartingNode run(Path file, String name) throws IOException {
-    var node = new RestartingNode(file, name, false);
+    var node = new RestartingNode(ClusterFile.read(file), name, false);
     Thread.ofPlatform()
         .daemon()
         .start(

@@ -39,10 +39,7 @@ public final class RocksLibrary {
     var failures = new ArrayList<String>();
     for (Path place : places) {
       try {
-        Path folder = unpack(place.toAbsolutePath());
-        RocksDB.loadLibrary(List.of(folder.toString()));
-        Native.load(folder.toFile());
-        loaded = true;
+        loadFrom(place);
         return;
       } catch (IOException | LinkageError e) {
         failures.add(e.toString());
@@ -58,6 +55,24 @@ public final class RocksLibrary {
               .formatted(places, failures),
           e);
     }
+  }
+
+  /** Tries only the user's cache, and leaves any failure for {@link #load} to meet again. */
+  public static synchronized void loadIfCached() {
+    try {
+      if (!loaded) {
+        loadFrom(cache());
+      }
+    } catch (IOException | LinkageError _) {
+      // Another folder may do.
+    }
+  }
+
+  private static void loadFrom(Path place) throws IOException {
+    Path folder = unpack(place.toAbsolutePath());
+    RocksDB.loadLibrary(List.of(folder.toString()));
+    Native.load(folder.toFile());
+    loaded = true;
   }
 
   private static Path unpack(Path place) throws IOException {

@@ -25,6 +25,11 @@ public final class TopologyCache {
 
   private TopologyCache() {}
 
+  /** See {@link Json#prepare}. */
+  public static void prepare() {
+    Json.prepare(Saved.class, ClusterTopology.class, LayoutRecord.class);
+  }
+
   /** A copy that cannot be read counts as none, since any other node can replace it. */
   public static ClusterTopology read(Path data) {
     Path file = data.resolve(FILE);

@@ -109,7 +109,7 @@ public final class NodeCommandLine {
   private static List<String> compilerFlags(Cluster cluster, NodeSpec node) {
     int cores = Runtime.getRuntime().availableProcessors();
     return neighbours(cluster, node) > (long) CROWDED_NODES_PER_CORE * cores
-        ? List.of("-XX:TieredStopAtLevel=1", "-Djdk.tls.server.cipherSuites=" + chaChaFirst())
+        ? crowdedFlags()
         : List.of(
             "-XX:Tier3DelayOn=1",
             "-XX:Tier3DelayOff=0",
@@ -121,6 +121,19 @@ public final class NodeCommandLine {
             "-XX:PerMethodTrapLimit=1",
             "-XX:PerBytecodeTrapLimit=0",
             "-XX:-UseTypeSpeculation");
+  }
+
+  /**
+   * A new leader has seconds of code to compile, and one thread would get a fraction of a core for
+   * that. Reflection through method handles takes a tenth of a start to generate, and only the
+   * optimising compiler makes it quicker than the native kind. See journal/cheaper-restarts.md.
+   */
+  private static List<String> crowdedFlags() {
+    return List.of(
+        "-XX:TieredStopAtLevel=1",
+        "-XX:CICompilerCount=3",
+        "-Djdk.reflect.useNativeAccessorOnly=true",
+        "-Djdk.tls.server.cipherSuites=" + chaChaFirst());
   }
 
   /**

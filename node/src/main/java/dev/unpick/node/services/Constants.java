@@ -31,19 +31,20 @@ final class Constants {
               + "|java\\.util\\.(UUID|Locale|Currency|HexFormat|regex\\.Pattern|Base64\\$.*)"
               + "|(java\\.math|java\\.time|sun\\.nio\\.cs)\\..*");
 
-  private Constants() {}
+  /** A jar's handlers mostly refer to the same objects. */
+  private final Set<Object> proven = Collections.newSetFromMap(new IdentityHashMap<>());
 
   static boolean isLogging(String className) {
     return LOGGING.matcher(className).matches();
   }
 
   /** False unless it is certain, for the object and all that it refers to. */
-  static boolean isConstant(Object root) {
+  boolean include(Object root) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     var pending = new ArrayDeque<>(List.of(root));
     while (!pending.isEmpty()) {
       Object value = FixedOrder.unwrap(pending.pop());
-      if (seen.add(value)) {
+      if (!proven.contains(value) && seen.add(value)) {
         Collection<?> parts = partsIfFixed(value);
         if (parts == null) {
           return false;
@@ -51,6 +52,7 @@ final class Constants {
         parts.stream().filter(Objects::nonNull).forEach(pending::push);
       }
     }
+    proven.addAll(seen);
     return true;
   }
 

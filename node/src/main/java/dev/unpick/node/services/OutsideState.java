@@ -131,7 +131,7 @@ public final class OutsideState {
         && keeper.getClassLoader() instanceof ServiceClassLoader jar
         && !jar.outsideState().inReach
         && !Constants.isLogging(keeper.getName())
-        && !Constants.isConstant(value)) {
+        && !new Constants().include(value)) {
       jar.outsideState().inReach = true;
     }
   }

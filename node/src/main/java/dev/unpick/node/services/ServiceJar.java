@@ -42,7 +42,8 @@ public final class ServiceJar {
       for (var provider : ServiceLoader.load(ServiceProvider.class, loader)) {
         services.addAll(provider.services(settings));
       }
-      services.replaceAll(service -> Watch.over(service, loader.outsideState()));
+      var constants = new Constants();
+      services.replaceAll(service -> Watch.over(service, loader.outsideState(), constants));
     } catch (IOException | RuntimeException | LinkageError | ServiceConfigurationError e) {
       throw new IllegalArgumentException(
           "The service jar " + jar + " cannot be loaded: " + describe(e), e);

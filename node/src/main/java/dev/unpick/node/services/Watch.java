@@ -14,18 +14,19 @@ final class Watch<I> implements Handler.Body<I>, Watched {
   private final boolean capturesState;
   private final StatefulHandlerCheck bar = new StatefulHandlerCheck();
 
-  private Watch(Handler.Body<I> body, OutsideState jar) {
+  private Watch(Handler.Body<I> body, OutsideState jar, Constants constants) {
     this.body = body;
     this.jar = jar;
-    capturesState = !Constants.isConstant(body);
+    capturesState = !constants.include(body);
   }
 
-  static Service over(Service service, OutsideState jar) {
-    return service.withHandlers(handler -> over(handler, jar));
+  static Service over(Service service, OutsideState jar, Constants constants) {
+    return service.withHandlers(handler -> over(handler, jar, constants));
   }
 
-  private static <I extends Record> Handler<I> over(Handler<I> handler, OutsideState jar) {
-    return handler.withBody(new Watch<>(handler.body(), jar));
+  private static <I extends Record> Handler<I> over(
+      Handler<I> handler, OutsideState jar, Constants constants) {
+    return handler.withBody(new Watch<>(handler.body(), jar, constants));
   }
 
   @Override

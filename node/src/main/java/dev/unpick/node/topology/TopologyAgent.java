@@ -63,6 +63,11 @@ public final class TopologyAgent implements AutoCloseable {
     this.groups = groups;
   }
 
+  /** See {@link Json#prepare}. A new leader waits for the answers to its first polls. */
+  public static void prepare() {
+    Json.prepare(Poll.class, Poll.Answer.class);
+  }
+
   public void start() {
     groups.serve(
         Lane.TOPOLOGY, (_, request, respond) -> WORKERS.execute(() -> handle(request, respond)));
