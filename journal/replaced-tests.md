@@ -394,3 +394,5 @@ The reader changed two checks itself:
 `PlansInOutagesTest.norDoesOneThatIsOnlySlowToBeDraftedAgain` held the repair of a partition that had nothing to draft, which no longer needs a turn. The agent now has a write there. Its assertions are the same.
 
 Another has read `OrdersInForce.note` and `StatusesOnlyMoveForward` as of 10772a48. The first now counts a repair that is applied again after its lost stop, which it used to ignore: stricter. The second still lets no line fall or vanish.
+
+The outbox's author has read the change to `CausedChanges`. It follows the manual, and allows one more only where a twin can split the move.
