@@ -83,8 +83,11 @@ final class EffectReviews {
     boolean hasRested =
         Math.abs(now - busyUntil)
             >= Math.min(2 * Math.abs(busyUntil - startedAt), LONGEST_REST_MICROS);
+    // A search of steps is announced only for its own epoch, so it need not end once that is past.
+    boolean isPast = kind == Review.Kind.STEPS && epoch != scope.epoch();
     if (!wanting.isEmpty()
-        && search.unanswered().isEmpty()
+        && epoch > 0
+        && (search.unanswered().isEmpty() || isPast)
         && (epoch != scope.epoch()
             || isSpoilt()
             || (ended != stepsEnded && resultsAreIn && hasRested))) {

@@ -52,6 +52,21 @@ class EffectReviewsTest {
     assertThat(ended).isEqualTo(PARTITIONS);
   }
 
+  @Test
+  void stepsAreSearchedOnlyForWhatIsReleased_andAtOnceWhenMoreIs() {
+    long now = 1_000_000;
+    var reviews = new EffectReviews(Review.Kind.STEPS, allWithSources(now), outputs, Map.of(), now);
+
+    for (long released : new long[] {0, 2, 4}) {
+      underWay.clear();
+      reviews.run(released, true, now);
+      collect();
+
+      assertThat(underWay.stream().map(it -> it.message.scope().epoch()).distinct())
+          .isEqualTo(released == 0 ? List.of() : List.of(released));
+    }
+  }
+
   private void collect() {
     outputs.stamp(_ -> new Envelope(Catalog.COORDINATOR, List.of()).stamps());
     for (Output output : outputs.drain(null).outputs()) {
