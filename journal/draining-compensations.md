@@ -42,6 +42,21 @@ All are `night --partitions 1`, and the figure is `drained_s` less `repair_s`.
 
 The two that were cut off left no figures, and were not traced. `night --scale 10` on 32 cores should decide whether the first change stays.
 
+## A search that nobody waited for
+
+A second trace also printed each review's start and end: `night --scale 4 --partitions 1 --rate 500`, on eight busy cores, one run each.
+A coordinator that had reviewed no steps yet searched them as soon as any outbox waited, for epoch 0. That took in all 60,000 steps of the repair, and could free nothing. The search that mail needed began only when it had ended.
+Now nothing is searched for epoch 0, and a search of steps is dropped once more is released.
+
+| | Before | After |
+|---|---|---|
+| Steps of all searches | 5,770 | 1,427 |
+| From the repair's end until the first correction leaves | 39 s | 24 s |
+| Until the last has | 53 s | 42 s |
+
+Mail itself went at 2,000 to 4,000 effects a second in both, as the machine's load allowed. That is its window, [below](#not-done).
+What is left before it is one review of decisions (5 s), a sweep that claims the postings (4 s), the grant (1.5 s), and the postings (8 s).
+
 ## One hot key
 
 `app arena --scale 0.4` was profiled once, in the same way, and nothing was changed. The ladder's own jobs were 17% of all drafting, and their profile is flat.
