@@ -21,13 +21,13 @@ final class Blocks {
   private static final Duration GRACE = Duration.ofSeconds(2);
 
   /**
-   * A transaction takes such a lock with its first change, and then learns of a replaced function,
+   * A transaction takes such a lock before its first change, and then learns of a replaced function,
    * however old its snapshot is. A prepared one has no process.
    */
   private static final String WRITERS =
       """
       select virtualtransaction, pid, usename from pg_locks left join pg_stat_activity using (pid)
-      where relation in (select 'unpick.inbox'::regclass union select tgrelid from pg_trigger where tgfoid = 'unpick.guard'::regproc)
+      where relation in (select tgrelid from pg_trigger where tgname ^@ '!unpick')
         and mode = 'RowExclusiveLock'
         and database = (select oid from pg_database where datname = current_database())
         and (pid is null or usename = any (?::text[]))
@@ -130,7 +130,7 @@ final class Blocks {
   private void define(List<String> starts) throws SQLException {
     String check =
         """
-        case when current_setting('session_replication_role') = 'replica' and session_user = %2$L then session_user::text
+        case when session_user = %2$L and current_setting('session_replication_role') = 'replica' then session_user::text
           when session_user::text = any (%1$L::text[]) then unpick.refuse(session_user)
           when current_setting('unpick.principal', true) || '~' ^@ any (%3$L::text[])
             then unpick.refuse(current_setting('unpick.principal', true))

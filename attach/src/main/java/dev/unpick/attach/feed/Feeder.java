@@ -157,7 +157,7 @@ public final class Feeder {
   private void tidy() throws SQLException {
     if (packer.edits() - vacuumedAt >= EDITS_PER_VACUUM) {
       vacuumedAt = packer.edits();
-      sql.run("vacuum (truncate false, skip_locked) unpick.inbox");
+      sql.run("vacuum (truncate false, skip_locked) unpick.inbox, unpick.small_entries");
     }
     if (System.nanoTime() - expiredNanos >= EXPIRY_PAUSE.toNanos()) {
       expiredNanos = System.nanoTime();

@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * is later, and that order is right for every row.
  */
 public final class Inbox {
+  /** Those of an entry, but for its xid, in the order of the type {@code unpick.entry}. */
+  public static final String COLUMNS =
+      "turn, at, boot, began, rel, old_tuple, new_tuple, shares_key, by_trigger, role, label,"
+          + " receipts, path, statement, old, new, abridged";
+
   /** A larger entry is fetched by itself, so that a page of entries has a bounded size. */
   private static final int PAGED_BYTES = 16 << 10;
 
@@ -88,13 +93,13 @@ public final class Inbox {
     String small = "size <= " + PAGED_BYTES;
     sql.forEach(
         """
-        select %s, ctid, size, xid::text::bigint, (extract(epoch from boot) * 1e6)::bigint,
+        select %s, place, size, xid::text::bigint, (extract(epoch from boot) * 1e6)::bigint,
           (extract(epoch from max(at) over whole) * 1e6)::bigint, (extract(epoch from began) * 1e6)::bigint,
           rel::oid, %s, %s, abridged, old_tuple, new_tuple, shares_key, by_trigger, %s
-        from unpick.inbox, lateral (select coalesce(octet_length(old), 0)::bigint + octet_length(new)
+        from unpick.waiting, lateral (select coalesce(octet_length(old), 0)::bigint + octet_length(new)
           + coalesce(octet_length(statement), 0) + coalesce(octet_length(receipts), 0)) sized (size)
         where xid >= ?::xid8 window era as (partition by boot), whole as (partition by boot, xid)
-        order by boot is not null, max(age(xmin)) over era desc, min(at) over era, max(turn) over whole, inbox.xid, turn, at
+        order by boot is not null, max(age(stored_by)) over era desc, min(at) over era, max(turn) over whole, waiting.xid, turn, at
         """
             .formatted(
                 texts(small, small),
@@ -111,8 +116,8 @@ public final class Inbox {
     sql.forEach(
         """
         select place, next from (
-          select i.ctid, was_old, lead(i.ctid) over same, lead(was_old) over same
-          from unpick.inbox i, lateral (values (old_tuple, true), (new_tuple, false)) side (tuple, was_old)
+          select place, was_old, lead(place) over same, lead(was_old) over same
+          from unpick.waiting, lateral (values (old_tuple, true), (new_tuple, false)) side (tuple, was_old)
           where xid >= ?::xid8 and tuple is not null
           window same as (partition by boot, xid, rel, tuple order by turn, at)) uses (place, was_old, next, next_was_old)
         where was_old and not next_was_old limit ?
@@ -149,7 +154,7 @@ public final class Inbox {
   List<String> namesOf(long xid, long boot) throws SQLException {
     return sql.texts(
         """
-        select %s from unpick.inbox, unpick.installation
+        select %s from unpick.waiting, unpick.installation
         where xid = ?::text::xid8 and coalesce((extract(epoch from boot) * 1e6)::bigint, 0) = ? and role is not null
         group by 1 order by min(turn)
         """
@@ -198,9 +203,11 @@ public final class Inbox {
   void clear(String floor, List<String> unread) throws SQLException {
     if (!unread.isEmpty()) {
       sql.run(
-          "insert into unpick.unread select * from unpick.inbox where ctid = any (?::tid[])",
+          "insert into unpick.unread (xid, %1$s) select xid, %1$s from unpick.waiting where xid >= ?::xid8 and place = any (?::text[])".formatted(COLUMNS),
+          floor,
           unread);
     }
     sql.run("delete from unpick.inbox where xid >= ?::xid8", floor);
+    sql.run("delete from unpick.small_entries where xid >= ?::xid8", floor);
   }
 }

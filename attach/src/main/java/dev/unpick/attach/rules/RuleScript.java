@@ -75,7 +75,7 @@ record RuleScript(Schema schema, Map<String, TableRules> tables) {
     return literal(
         joins.stream()
             .map(join -> witness(table, join))
-            .collect(joining("", "begin\n" + isLatest, "return null;\nend")));
+            .collect(joining("", "declare shown text;\nbegin\n" + isLatest, "return null;\nend")));
   }
 
   /**
@@ -87,11 +87,13 @@ record RuleScript(Schema schema, Map<String, TableRules> tables) {
     List<String> theirs = join.children() ? join.link() : other.key();
     List<String> ours = join.children() ? own.key() : join.link();
     return """
-    insert into unpick.inbox (turn, xid, at, rel, statement, new, boot, began)
-      select pg_current_wal_insert_lsn() - '0/0', pg_current_xact_id(), clock_timestamp(), %1$s::regclass,
-        'saw', json_agg(seen.*)::text, pg_postmaster_start_time(), now()
-      from (select %3$s from only %2$s t where %4$s and t.xmin <> pg_current_xact_id()::xid limit %5$d) seen
-      having count(*) > 0;
+    select json_agg(seen.*) into shown
+      from (select %3$s from only %2$s t where %4$s and t.xmin <> pg_current_xact_id()::xid limit %5$d) seen;
+    if shown is not null then
+      insert into unpick.inbox (turn, xid, at, rel, statement, new, boot, began)
+        values (pg_current_wal_insert_lsn() - '0/0', pg_current_xact_id(), clock_timestamp(), %1$s::regclass,
+          'saw', shown, pg_postmaster_start_time(), now());
+    end if;
     """
         .formatted(
             literal(other.sql()),

@@ -1,5 +1,6 @@
 package dev.unpick.attach.setup;
 
+import dev.unpick.attach.journal.Inbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -215,6 +216,7 @@ public record Installation(
   public static String withParts(String script) {
     return script
         .replace("${KIND}", resource("kind.sql").strip())
+        .replace("${ENTRY}", Inbox.COLUMNS)
         .replace("${PINNED}", PINNED)
         .replace("${TRUNCATERS}", resource("truncaters.sql").strip())
         .replace("${TABLES}", resource("tables.sql").strip());

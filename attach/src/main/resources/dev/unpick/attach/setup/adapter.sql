@@ -4,6 +4,7 @@ create table if not exists unpick.unread (like unpick.inbox);
 -- A publication for all tables refuses changes to a table that has no identity.
 alter table unpick.installation replica identity full;
 alter table unpick.inbox replica identity full;
+alter table unpick.small_entries replica identity full;
 alter table unpick.unread replica identity full;
 
 -- A text as it is, unless it has a character that Unicode lacks.

@@ -126,48 +126,78 @@ begin
   return images;
 end $$;
 
+-- Most of what an insert costs is for each of its columns, so a small entry of the inbox waits here as
+-- one value. A large one would be read whole for each field.
+do $$
+begin
+  if to_regclass('unpick.small_entries') is null then
+    create type unpick.entry as (
+      turn pg_lsn, at timestamptz, boot timestamptz, began timestamptz, rel regclass, old_tuple tid, new_tuple tid, shares_key boolean,
+      by_trigger boolean, role text, label text, receipts text, path text, statement text, old text, new text, abridged text);
+    create table unpick.small_entries (xid xid8, entry unpick.entry);
+    create index on unpick.small_entries (xid);
+  end if;
+end $$;
+
+create or replace view unpick.waiting as
+  select ctid::text as place, xmin as stored_by, xid, ${ENTRY} from unpick.inbox
+  union all select '+' || ctid, xmin, xid, ((entry).turn - '0/0')::bigint, (entry).at, (entry).boot, (entry).began, (entry).rel,
+    (entry).old_tuple, (entry).new_tuple, (entry).shares_key, (entry).by_trigger, (entry).role, (entry).label, (entry).receipts,
+    (entry).path, (entry).statement, (entry).old, (entry).new, (entry).abridged
+  from unpick.small_entries;
+
+create or replace function unpick.enter_large(e unpick.entry) returns void language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  insert into unpick.inbox (xid, ${ENTRY})
+    values (pg_current_xact_id(), e.turn - '0/0', e.at, e.boot, e.began, e.rel, e.old_tuple, e.new_tuple, e.shares_key,
+      e.by_trigger, e.role, e.label, e.receipts, e.path, e.statement, e.old, e.new, e.abridged);
+end $$;
+
 -- Three triggers with one body. Settings cost time, so only tables whose text depends on them get
 -- them. Two run under their caller's search_path, so the body qualifies every name.
 -- A trigger has an argument if its table's key is deferrable.
 do $do$
 declare
-  entry constant text := $$
-    insert into unpick.inbox (turn, xid, at, rel, role, label, receipts, statement, old, new, abridged, boot, began, old_tuple, new_tuple, shares_key, by_trigger, path)
-    values (
-      pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(), '0/0'),
-      pg_catalog.pg_current_xact_id(), pg_catalog.clock_timestamp(), tg_relid, unpick.admitted(),
-      pg_catalog.current_setting('unpick.principal', true), pg_catalog.current_setting('unpick.receipts', true),
-      said, %s, pg_catalog.pg_postmaster_start_time(), pg_catalog.now(),
-      old.ctid, new.ctid, tg_nargs::boolean or nested, pg_catalog.pg_trigger_depth() operator(pg_catalog.>) 1, searched);$$;
+  entry constant text := $$row(
+    pg_catalog.pg_current_wal_insert_lsn(), pg_catalog.clock_timestamp(), pg_catalog.pg_postmaster_start_time(), pg_catalog.now(),
+    tg_relid, old.ctid, new.ctid, tg_nargs::boolean or nested, pg_catalog.pg_trigger_depth() operator(pg_catalog.>) 1,
+    unpick.admitted(), caller, pg_catalog.current_setting('unpick.receipts', true), %s)::unpick.entry$$;
+  images constant text := $$pg_catalog.concat(old), pg_catalog.concat(new), ''$$;
+  updated constant text := $$pg_catalog.current_setting('search_path'), said, $$;
   body constant text := format($$
     declare
+      caller pg_catalog.text := pg_catalog.current_setting('unpick.principal', true);
       said pg_catalog.text;
-      searched pg_catalog.text;
       nested pg_catalog.bool;
+      change unpick.entry;
     begin
-      if not unpick.admits_name() then
+      if not unpick.admits_name(caller) then
         perform unpick.refuse_name();
       end if;
       get diagnostics said = pg_context;
       nested := pg_catalog.strpos(said, E'\n') operator(pg_catalog.>) 0;
-      said := null;
       if tg_op operator(pg_catalog.=) 'UPDATE' then
-        if nested
-            or pg_catalog.octet_length(pg_catalog.current_query()) operator(pg_catalog.>) 4096
-            or pg_catalog.texticlike(pg_catalog.current_query(), '%%execute%%') then
+        said := pg_catalog.current_query();
+        if nested or pg_catalog.octet_length(said) operator(pg_catalog.>) 4096
+            or pg_catalog.texticlike(said collate pg_catalog."C", '%%execute%%') then
           said := unpick.statement();
-        else
-          said := pg_catalog.current_query();
         end if;
-        searched := pg_catalog.current_setting('search_path');
         if pg_catalog.pg_column_size(old) operator(pg_catalog.>) 4096 then
-          declare images pg_catalog.text[] := unpick.abridge(tg_relid, old, new); begin %s end;
-          return new;
+          declare images pg_catalog.text[] := unpick.abridge(tg_relid, old, new); begin change := %s; end;
+        else
+          change := %s;
         end if;
-      end if;%s
+      else
+        change := %s;
+      end if;
+      if pg_catalog.pg_column_size(change) operator(pg_catalog.>) 1900 then
+        perform unpick.enter_large(change);
+      else
+        insert into unpick.small_entries values (pg_catalog.pg_current_xact_id(), change);
+      end if;
       return new;
     end$$,
-    format(entry, 'images[1], images[2], images[3]'), format(entry, 'pg_catalog.concat(old), pg_catalog.concat(new), '''''));
+    format(entry, updated || 'images[1], images[2], images[3]'), format(entry, updated || images), format(entry, 'null, null, ' || images));
 begin
   execute format('create or replace function unpick.capture_plain() returns trigger language plpgsql security definer as %L', body);
   execute format($$create or replace function unpick.capture_dated() returns trigger language plpgsql security definer ${PINNED} as %L$$, body);

@@ -1,5 +1,6 @@
 package dev.unpick.cli.attach;
 
+import dev.unpick.attach.journal.Inbox;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -169,6 +170,14 @@ final class Shop implements AutoCloseable {
         new Sql(connection).script(query);
       }
     }
+  }
+
+  /** Gives the entries that wait another time. */
+  void redate(String at, Object... parameters) throws SQLException {
+    admin.run(
+        "with moved as (delete from unpick.small_entries) insert into unpick.inbox (xid, %1$s) select xid, %1$s from unpick.waiting where place ^@ '+'"
+            .formatted(Inbox.COLUMNS));
+    admin.run("update unpick.inbox set at = " + at, parameters);
   }
 
   /** Reports all that there is, and undoes nothing. */

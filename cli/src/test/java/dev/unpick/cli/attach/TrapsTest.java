@@ -290,7 +290,7 @@ class TrapsTest extends OnPostgres {
     List<String> before = shop.rows("items");
     shop.as("clerk", "update items set note = note where id = 1");
     shop.as("bot", BAD_PRICE);
-    assertThat(shop.admin.number("select sum(length(old || new)) from unpick.inbox"))
+    assertThat(shop.admin.number("select sum(length(old || new)) from unpick.waiting"))
         .isLessThan(500);
     shop.as("bot", "update items set note = 'gone' where id = 1");
     shop.revoke("bot");

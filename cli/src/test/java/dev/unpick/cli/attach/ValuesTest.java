@@ -202,7 +202,7 @@ class ValuesTest extends OnPostgres {
     shop.revoke("bot");
 
     shop.as("clerk", BAD_PRICE);
-    shop.admin.script("update unpick.inbox set at = at + interval '3 days'");
+    shop.redate("at + interval '3 days'");
     shop.settle();
 
     assertThat(shop.asked("wrong-row")).hasSize(1);
@@ -228,7 +228,7 @@ class ValuesTest extends OnPostgres {
     attach(ITEMS);
     shop.as("bot", BAD_PRICE);
     long since = shop.unpick.now().plusSeconds(19).getEpochSecond();
-    shop.admin.run("update unpick.inbox set at = to_timestamp(?)", since + 1);
+    shop.redate("to_timestamp(?)", since + 1);
     shop.feed();
     shop.unpick.advance(Duration.ofSeconds(30));
 
@@ -398,10 +398,10 @@ class ValuesTest extends OnPostgres {
     attach(ITEMS);
     long since = shop.unpick.now().getEpochSecond() + ahead;
     shop.as("bot", "update items set stock = 1 where id = 2");
-    shop.admin.run("update unpick.inbox set at = to_timestamp(?)", since - 600);
+    shop.redate("to_timestamp(?)", since - 600);
     shop.feed();
     shop.as("bot", BAD_PRICE);
-    shop.admin.run("update unpick.inbox set at = to_timestamp(?)", since + 1);
+    shop.redate("to_timestamp(?)", since + 1);
     shop.feed();
     shop.unpick.advance(Duration.ofHours(2));
 
