@@ -21,8 +21,8 @@ final class Blocks {
   private static final Duration GRACE = Duration.ofSeconds(2);
 
   /**
-   * A transaction takes such a lock before its first change, and then learns of a replaced function,
-   * however old its snapshot is. A prepared one has no process.
+   * A transaction takes such a lock before its first change, and then learns of a replaced
+   * function, however old its snapshot is. A prepared one has no process.
    */
   private static final String WRITERS =
       """

@@ -203,7 +203,8 @@ public final class Inbox {
   void clear(String floor, List<String> unread) throws SQLException {
     if (!unread.isEmpty()) {
       sql.run(
-          "insert into unpick.unread (xid, %1$s) select xid, %1$s from unpick.waiting where xid >= ?::xid8 and place = any (?::text[])".formatted(COLUMNS),
+          "insert into unpick.unread (xid, %1$s) select xid, %1$s from unpick.waiting where xid >= ?::xid8 and place = any (?::text[])"
+              .formatted(COLUMNS),
           floor,
           unread);
     }

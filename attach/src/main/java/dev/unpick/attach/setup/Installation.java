@@ -1,10 +1,10 @@
 package dev.unpick.attach.setup;
 
-import dev.unpick.attach.journal.Inbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.unpick.attach.journal.Inbox;
 import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Principals;
 import dev.unpick.model.attach.Synced;

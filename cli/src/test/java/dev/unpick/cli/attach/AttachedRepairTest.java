@@ -200,8 +200,7 @@ class AttachedRepairTest extends OnPostgres {
     shop.as("bot", "update items set note = 'sound' where id = 2", BAD_PRICE);
     shop.unpick.advance(Duration.ofSeconds(30));
     long since = shop.unpick.now().minusSeconds(10).getEpochSecond();
-    shop.redate("to_timestamp(? + case when statement ~ 'sound' then -1 else 1 end)",
-        since);
+    shop.redate("to_timestamp(? + case when statement ~ 'sound' then -1 else 1 end)", since);
 
     var range = new Ruling.Revoke("bot", since * 1_000_000, Long.MAX_VALUE);
     RepairView repair =

@@ -126,7 +126,9 @@ class LifecycleTest extends OnPostgres {
     shop.feed();
     shop.undo();
     assertThat(shop.rows("items")).contains("(1,2.50,100,tea)");
-    shop.admin.script("delete from unpick.inbox; delete from unpick.small_entries; delete from unpick.journal where last > 1");
+    shop.admin.script(
+        "delete from unpick.inbox; delete from unpick.small_entries; delete from unpick.journal"
+            + " where last > 1");
     assertThatThrownBy(shop::restartAdapter).hasMessageContaining("has lost transactions");
   }
 

@@ -1,12 +1,12 @@
 package dev.unpick.cli.attach;
 
-import dev.unpick.attach.journal.Inbox;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.attach.feed.Blocker;
 import dev.unpick.attach.feed.Feeder;
+import dev.unpick.attach.journal.Inbox;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Sessions;

@@ -79,7 +79,11 @@ record Cost(Site site, Figures figures) {
             "bytes_per_transaction",
             number(
                 "select pg_total_relation_size('unpick.journal') / count(*) from pgbench_history"))
-        .put("inbox_mb", number("select pg_total_relation_size('unpick.inbox') + pg_total_relation_size('unpick.small_entries') >> 20"));
+        .put(
+            "inbox_mb",
+            number(
+                "select pg_total_relation_size('unpick.inbox') +"
+                    + " pg_total_relation_size('unpick.small_entries') >> 20"));
   }
 
   private long number(String query) throws SQLException {

@@ -6,7 +6,6 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.attach.Attached;
-import dev.unpick.model.attach.Transaction;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import java.util.ArrayList;
@@ -30,7 +29,7 @@ public final class TransactionParts {
     if (latest.contains(id)) {
       return latest;
     }
-    Transaction own = transactionOf(action);
+    Attached.Stands own = placeOf(action);
     if (own == null || (own.part() == 0 && own.last())) {
       return List.of(id);
     }
@@ -53,15 +52,15 @@ public final class TransactionParts {
   }
 
   /** Returns whether the last is among them. A part is large, so it leaps, and reads only a few. */
-  private boolean addLater(List<Position> parts, long role, Transaction from) {
-    Transaction reached = from;
+  private boolean addLater(List<Position> parts, long role, Attached.Stands from) {
+    Attached.Stands reached = from;
     for (int leap = 1; leap > 0 && !reached.last(); ) {
       var passed = new ArrayList<Position>();
       for (Position at = parts.getLast();
           passed.size() < leap && (at = history.next(role, Terms.PRESENT, at)) != null; ) {
         passed.add(at);
       }
-      Transaction there = passed.isEmpty() ? null : transactionOf(history.live(passed.getLast()));
+      Attached.Stands there = passed.isEmpty() ? null : placeOf(history.live(passed.getLast()));
       if (there != null
           && there.journal() == from.journal()
           && there.number() - there.part() == from.number() - from.part()) {
@@ -75,9 +74,15 @@ public final class TransactionParts {
     return reached.last();
   }
 
-  private static @Nullable Transaction transactionOf(@Nullable Action action) {
-    return action != null && action.isReported() && action.handler().equals(Attached.TRANSACTION)
-        ? Json.read(action.run().input(), Transaction.class)
-        : null;
+  /** Its input says the same, after all of its rows. */
+  private static Attached.@Nullable Stands placeOf(@Nullable Action action) {
+    if (action == null || !action.isReported()) {
+      return null;
+    }
+    return action.run().effects().stream()
+        .filter(effect -> effect.name().equals(Attached.COMMIT))
+        .map(effect -> Json.read(effect.payload(), Attached.Stands.class))
+        .findFirst()
+        .orElse(null);
   }
 }
