@@ -2,6 +2,8 @@ package dev.unpick.core.upgrade;
 
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** Brings one kind of keyed value from one format to the next. */
 interface Conversion {
@@ -13,4 +15,20 @@ interface Conversion {
    * @param group the coordinator's number, or a partition's
    */
   void convert(int group, Catalog catalog, Staging staging);
+
+  static Conversion ofCoordinator(Consumer<Staging> step) {
+    return (group, _, staging) -> {
+      if (group == Catalog.COORDINATOR) {
+        step.accept(staging);
+      }
+    };
+  }
+
+  static Conversion ofPartitions(ObjIntConsumer<Staging> step) {
+    return (group, _, staging) -> {
+      if (group != Catalog.COORDINATOR) {
+        step.accept(staging, group);
+      }
+    };
+  }
 }

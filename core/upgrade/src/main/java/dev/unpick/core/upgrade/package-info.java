@@ -1,4 +1,4 @@
-/** Whatever reads or converts the keyed values of format 1, which release 0.3.0 wrote. */
+/** Converts the keyed values that earlier releases stored. {@link Format} lists their formats. */
 @NullMarked
 package dev.unpick.core.upgrade;
 
