@@ -10,6 +10,7 @@ import dev.unpick.core.replay.Segment;
 import dev.unpick.core.replay.Setting;
 import dev.unpick.core.replay.Spill;
 import dev.unpick.core.replay.Visit;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import java.util.ArrayList;
@@ -96,6 +97,7 @@ final class Drafter {
     private final List<Outcome> outcomes = new ArrayList<>();
     private @Nullable JobResources bench;
     private int visited;
+    private boolean handedBack;
 
     /** A key's findings are those of the job up to an index. Its visits are those that are left. */
     private record Outcome(
@@ -137,9 +139,12 @@ final class Drafter {
         Segment segment = replay.segment(lease.progress.stagedThrough());
         // A visit that keeps being paused must not lose what it has found so far.
         Spill.Written spill =
-            made > 0 && draft.weight() > lease.mostBytes
+            made > 0 && draft.weight() > lease.mostBytes && !draft.holdsSpill()
                 ? draft.spill(bench, lease.progress.stagedThrough())
                 : null;
+        if (spill != null && (!first || left.isEmpty())) {
+          draft.letGo();
+        }
         outcomes.add(
             new Outcome(
                 segment, spill, bench.findings().size(), made, left.isEmpty() ? Map.of() : left));
@@ -148,21 +153,63 @@ final class Drafter {
       findings.prefetch(bench.findings(), store);
     }
 
+    /** A hot key's next job can then run while this one's findings are taken. */
+    @Override
+    public boolean handBack() {
+      OpenKey key = taken.getFirst().lease().key;
+      Outcome outcome = outcomes.getFirst();
+      if (!first || (key.queue == null && outcome.visits.isEmpty())) {
+        return false;
+      }
+      storeBlocks();
+      Staging staging = parts.staging();
+      for (Finding finding : done().findings()) {
+        if (finding instanceof Finding.Drafted draft && draft.postings().length > 0) {
+          key.indexed(draft.action().position(), staging.openBatch(), staging.committedBatch());
+        }
+      }
+      keep(taken.getFirst(), outcome);
+      release(taken.getFirst(), outcome);
+      handedBack = true;
+      return true;
+    }
+
+    private JobResources done() {
+      return Objects.requireNonNull(bench);
+    }
+
+    private void storeBlocks() {
+      done()
+          .writer()
+          .finish((bytes, block) -> parts.history().revisions().put(epoch, block, bytes));
+    }
+
     @Override
     public void merge(long now) {
-      JobResources done = Objects.requireNonNull(bench);
-      done.writer().finish((bytes, block) -> parts.history().revisions().put(epoch, block, bytes));
+      JobResources done = done();
+      if (!handedBack) {
+        storeBlocks();
+      }
       findings.take(done.visits(), done.executions());
       parts.workers().visited(visited);
       parts.flows().replayed(done.reads());
       for (int index = 0, from = 0; index < taken.size(); index++) {
-        merge(taken.get(index), outcomes.get(index), done.findings(), from, now);
-        from = outcomes.get(index).findingsEnd;
+        RepairQueue.Taken work = taken.get(index);
+        Outcome outcome = outcomes.get(index);
+        if (!handedBack) {
+          keep(work, outcome);
+        }
+        for (; from < outcome.findingsEnd; from++) {
+          findings.take(work.lease().key, done.findings().get(from), setting.through(), now);
+        }
+        if (!handedBack) {
+          release(work, outcome);
+        }
+        publisher.review(work.lease().key);
       }
     }
 
-    private void merge(
-        RepairQueue.Taken work, Outcome outcome, List<Finding> found, int from, long now) {
+    private void keep(RepairQueue.Taken work, Outcome outcome) {
       OpenKey key = work.lease().key;
       Segment segment = outcome.segment;
       // From here on, a live action that meets a changed cell queues itself.
@@ -177,16 +224,16 @@ final class Drafter {
       for (var left : outcome.visits.entrySet()) {
         queue.add(key, left.getKey(), left.getValue().endingBy(present), true);
       }
-      for (int index = from; index < outcome.findingsEnd; index++) {
-        findings.take(key, found.get(index), setting.through(), now);
-      }
+    }
+
+    private void release(RepairQueue.Taken work, Outcome outcome) {
+      OpenKey key = work.lease().key;
       for (int index = 0; index < work.entries().size(); index++) {
         queue.release(work.entries().get(index));
       }
       key.hot = outcome.made >= HOT_PER_STEP * setting.sliceSteps();
       keys.takeBack(work.lease());
       queue.review(key);
-      publisher.review(key);
     }
   }
 }

@@ -123,16 +123,17 @@ final class Findings {
   private void drafted(OpenKey key, Finding.Drafted draft, long now) {
     Action action = draft.action();
     Position position = action.position();
+    long committed = parts.staging().committedBatch();
     forecasts.redrafted(draft, now);
     if (serials.isOutdated(draft)) {
       queue.add(key, position, Visit.PLAIN, false);
     }
     if (draft.postings().length > 0) {
-      key.indexed(position, parts.history().index(position, draft.postings()));
+      key.indexed(position, parts.history().index(position, draft.postings()), committed);
     }
     if (draft.postings().length > 0 && (action.hasMoved() || isNamedByAnOrder(action))) {
       // An order about one of its other positions may have come while the index lacked this one.
-      key.indexed(position, parts.staging().openBatch());
+      key.indexed(position, parts.staging().openBatch(), committed);
       queue.add(key, position, Visit.PLAIN, false);
     }
     if (!draft.lookedUp().isEmpty()) {

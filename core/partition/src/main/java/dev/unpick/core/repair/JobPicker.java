@@ -54,6 +54,14 @@ final class JobPicker {
         && (clock.read() - queue.lowMark().clock() > FAR_BEHIND_MICROS || publisher.hasBacklog());
   }
 
+  /** For a key that has been handed back. It takes the place of its last job. */
+  Jobs.@Nullable Job nextDraft(Position frontier) {
+    long through = history.committedThrough(clock.read());
+    return isFull() || arrivals.isBehind()
+        ? null
+        : drafter.next(scouting.end(queue), scouting.width(), through, frontier, scouting.safe());
+  }
+
   /** Messages go first: drafting without them would only have to be done again. */
   Jobs.@Nullable Job next(Position frontier, boolean alone, long now) {
     long through = history.committedThrough(clock.read());

@@ -28,6 +28,14 @@ final class Jobs {
   interface Job {
     void run(JobStore store);
 
+    /**
+     * Comes just before the merge, in the same turn. Returns whether it has freed a key, for which
+     * the next job may start meanwhile.
+     */
+    default boolean handBack() {
+      return false;
+    }
+
     void merge(long now);
 
     /** Whether the last merge has left some of it for another turn. */
@@ -133,9 +141,16 @@ final class Jobs {
     return !finished.isEmpty();
   }
 
-  /** A job that failed may have left its keys' drafts half changed, so it spoils the machine. */
-  void mergeOne(long now) {
+  /**
+   * A job that failed may have left its keys' drafts half changed, so it spoils the machine.
+   *
+   * @param goOn see {@link Job#handBack}
+   */
+  void mergeOne(long now, Runnable goOn) {
     Attempt next = finished.element();
+    if (next.failure == null && workers.width() > 1 && next.job.handBack()) {
+      goOn.run();
+    }
     switch (next.failure) {
       case null -> staging.prefetches().using(next.prefetched, () -> next.job.merge(now));
       case Error error -> throw error;

@@ -18,12 +18,19 @@ final class Lease {
   private final List<byte[]> segments;
   private final @Nullable List<ScanIndex.Replaced> replaced;
   private final int pageSteps;
+  private final boolean settled;
   @Nullable KeyDraft draft;
 
   /** Whether the draft holds a search that was paused, or anything else that would be missed. */
   boolean pinned;
 
-  Lease(OpenKey key, @Nullable List<ScanIndex.Replaced> replaced, int pageSteps, long mostBytes) {
+  Lease(
+      OpenKey key,
+      @Nullable List<ScanIndex.Replaced> replaced,
+      int pageSteps,
+      long mostBytes,
+      boolean settled) {
+    this.settled = settled;
     this.key = key;
     this.replaced = replaced;
     this.pageSteps = pageSteps;
@@ -39,6 +46,9 @@ final class Lease {
       draft = new KeyDraft(key.name, segments, store, pageSteps);
     }
     draft.readFrom(store);
+    if (settled) {
+      draft.letGo();
+    }
     draft.catchUp(replaced);
     return draft;
   }

@@ -46,13 +46,13 @@ final class OpenKey {
   /** The batch that last switched it. No job may see the store before that. */
   long switchedIn;
 
-  /** The batch that last spilled its draft. No job may see the store before that either. */
+  /** The batch that last spilled its draft. Nor before that, unless the draft still holds it. */
   long spilledIn;
 
   /** What lies in the store beneath its segments. */
   @Nullable Spill spill;
 
-  /** The last batch that indexed one of its drafts, and the last draft that has been. */
+  /** The last batch that indexed one of its drafts, and the last draft that the store may lack. */
   long indexedIn;
 
   Position indexedThrough = Position.START;
@@ -109,7 +109,8 @@ final class OpenKey {
   }
 
   /** The index has gained an entry of this key, in a batch that jobs may not see yet. */
-  void indexed(Position position, long batch) {
+  void indexed(Position position, long batch, long committedBatch) {
+    indexedThrough = indexedIn <= committedBatch ? Position.START : indexedThrough;
     indexedIn = Math.max(indexedIn, batch);
     indexedThrough = Position.max(indexedThrough, position);
   }

@@ -149,7 +149,7 @@ final class OpenKeys {
       key.stored = draft;
     }
     if (storedIndexedIn > staging.committedBatch()) {
-      key.indexed(Position.END, storedIndexedIn);
+      key.indexed(Position.END, storedIndexedIn, staging.committedBatch());
     }
     key.storedWeight = key.weight;
     loadProgress(key);
@@ -294,6 +294,19 @@ final class OpenKeys {
     return Math.max(key.switchedIn, key.spilledIn) <= staging.committedBatch();
   }
 
+  /** A hot key need not wait for its last spill. No job may have it. */
+  boolean canBeDrafted(OpenKey key) {
+    return isSettled(key)
+        || (key.switchedIn <= staging.committedBatch()
+            && key.draft != null
+            && key.draft.holdsSpill()
+            && key.draft.weight() <= mostDraftBytes());
+  }
+
+  private long mostDraftBytes() {
+    return isVeryShort() ? Math.min(HEAVY_BYTES_IF_SHORT, memoryBudget.openKeys()) : HEAVY_BYTES;
+  }
+
   /** Hands a key to a job that sees the actions up to a clock value. */
   Lease lend(OpenKey key, long through) {
     key.busy = true;
@@ -305,9 +318,13 @@ final class OpenKeys {
         replaced.add(key.replaced.removeFirst());
       }
     }
-    long mostBytes =
-        isVeryShort() ? Math.min(HEAVY_BYTES_IF_SHORT, memoryBudget.openKeys()) : HEAVY_BYTES;
-    var lease = new Lease(key, key.scansAreStale ? null : replaced, pageSteps(settings), mostBytes);
+    var lease =
+        new Lease(
+            key,
+            key.scansAreStale ? null : replaced,
+            pageSteps(settings),
+            mostDraftBytes(),
+            isSettled(key));
     key.scansAreStale = through < key.replacedAfter;
     return lease;
   }

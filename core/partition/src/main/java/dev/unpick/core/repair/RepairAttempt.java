@@ -400,7 +400,7 @@ public final class RepairAttempt {
       // A quiet partition's clock lags, and would make old notices look recent.
       parts.clock().advance(now);
       long before = parts.staging().heldBytes();
-      jobs.mergeOne(now);
+      jobs.mergeOne(now, this::draftOn);
       growth.add(parts.staging().heldBytes() - before);
       news = true;
     }
@@ -425,6 +425,13 @@ public final class RepairAttempt {
 
   boolean hasBacklog() {
     return !jobs.isIdle() && picker.hasBacklog();
+  }
+
+  private void draftOn() {
+    Jobs.Job job = neighbours.pause(number) ? null : picker.nextDraft(frontier.get());
+    if (job != null) {
+      jobs.start(job, overtakes());
+    }
   }
 
   boolean overtakes() {

@@ -206,7 +206,7 @@ final class RepairQueue {
     // A cursor must find the drafts ahead of it in the index.
     return at != null
         && at.clock() <= through
-        && keys.isSettled(key)
+        && keys.canBeDrafted(key)
         && (key.indexedIn <= staging.committedBatch() || key.indexedThrough.isBefore(at));
   }
 

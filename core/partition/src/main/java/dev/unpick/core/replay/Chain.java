@@ -304,6 +304,12 @@ final class Chain {
     return page.steps;
   }
 
+  void dropStoredPages() {
+    for (Page page : pages.subList(0, Math.max(0, pages.size() - 1))) {
+      page.steps = page.number == 0 ? page.steps : null;
+    }
+  }
+
   private StepList decode(byte[] page) {
     return StepList.read(new Decoder(page), row);
   }

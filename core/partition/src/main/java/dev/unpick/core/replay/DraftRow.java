@@ -50,6 +50,14 @@ final class DraftRow {
     return chain;
   }
 
+  void dropStoredPages() {
+    for (Chain chain : chains) {
+      if (chain != null) {
+        chain.dropStoredPages();
+      }
+    }
+  }
+
   /** A view of some of its changed cells. */
   DraftRow only(long cells) {
     var part = new DraftRow(ref, draft);

@@ -16,6 +16,7 @@ import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -50,8 +51,11 @@ public final class KeyDraft {
   /** The addresses of the large values that have been written, by their hashes. */
   final Map<Long, Long> largeValues = new HashMap<>(0);
 
-  /** Those that have changed since the last spill. */
-  private final TreeMap<Position, Entry> entries = new TreeMap<>();
+  /** Those that are not left to the spill. */
+  private TreeMap<Position, Entry> entries = new TreeMap<>();
+
+  /** Those of them that have changed since the last spill. Null unless it still holds that. */
+  private @Nullable TreeMap<Position, Entry> newer;
 
   private Map<RowRef, DraftRow> rows = new LinkedHashMap<>(4);
 
@@ -374,6 +378,9 @@ public final class KeyDraft {
       entries.remove(position);
     } else {
       entries.put(position, entry == null ? REMOVED : entry);
+      if (newer != null) {
+        newer.put(position, entry == null ? REMOVED : entry);
+      }
     }
     weight += BYTES_PER_ITEM + position.suffix().length();
     List<Step> steps = entry == null ? List.of() : entry.steps;
@@ -403,9 +410,13 @@ public final class KeyDraft {
     row.chain(of.cell()).put(position, step);
     weight += BYTES_PER_ITEM + of.row().key().length() + of.value().chars();
     counters |= of.kind() == Step.Kind.ADD || of.kind() == Step.Kind.RESET;
-    ScanIndex index = of.cell() == 0 && !scans.isEmpty() ? scans.get(of.row().table()) : null;
-    if (index != null && !Terms.isRange(of.row())) {
-      index.redrafted(of.row().key());
+    noteExistence(of.row(), Cells.bit(of.cell()));
+  }
+
+  private void noteExistence(RowRef row, long cells) {
+    ScanIndex index = Cells.has(cells, 0) && !scans.isEmpty() ? scans.get(row.table()) : null;
+    if (index != null && !Terms.isRange(row)) {
+      index.redrafted(row.key());
     }
   }
 
@@ -441,10 +452,31 @@ public final class KeyDraft {
     return new Segment.Status(first, last, stageAt, counters);
   }
 
-  /**
-   * Writes out what has changed, and lets go of it. It must not be used again until that is
-   * committed.
-   */
+  /** Whether it still has all of its last spill, and so can go on before that is committed. */
+  public boolean holdsSpill() {
+    return newer != null;
+  }
+
+  /** Lets go of its last spill. It must not be used again until that is committed. */
+  public void letGo() {
+    if (newer == null) {
+      return;
+    }
+    entries = newer;
+    newer = null;
+    scans.values().forEach(ScanIndex::spilled);
+    Collection<DraftRow> held = rows.values();
+    rows = new LinkedHashMap<>(4);
+    for (DraftRow row : held) {
+      if (row.dirty) {
+        rows.put(row.ref, row);
+        row.dropStoredPages();
+        noteExistence(row.ref, row.changed);
+      }
+    }
+  }
+
+  /** Writes out what has changed. It must have let go of its last spill. */
   public Spill.Written spill(JobResources bench, Position stagedThrough) {
     int stageEntries = bench.setting.stageEntries();
     // A draft that is built again does not know how many of the spilled entries were uncounted.
@@ -474,6 +506,7 @@ public final class KeyDraft {
     for (DraftRow row : rows.values()) {
       if (row.dirty) {
         put.accept(old.rowKey(row.ref), row.encode(pages));
+        row.dirty = false;
         if (spilledRows != null) {
           var _ = spilledRows.add(row.ref);
         }
@@ -482,10 +515,8 @@ public final class KeyDraft {
     Position lastEntry =
         entries.isEmpty() ? old.lastEntry() : Position.max(old.lastEntry(), entries.lastKey());
     spill = new Spill(old.space(), old.number(), lastEntry, lastPage[0]);
-    entries.clear();
-    rows = new LinkedHashMap<>(4);
+    newer = new TreeMap<>();
     largeValues.clear();
-    scans.values().forEach(ScanIndex::spilled);
     past.trim();
     weight = 0;
     return new Spill.Written(Segment.base(key, status, spill), puts);

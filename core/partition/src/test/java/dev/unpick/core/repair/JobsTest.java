@@ -96,7 +96,7 @@ final class JobsTest {
             merge.run();
           }
         });
-    jobs.mergeOne(0);
+    jobs.mergeOne(0, () -> {});
   }
 
   private void commit() {
