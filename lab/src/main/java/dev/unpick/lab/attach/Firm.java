@@ -4,7 +4,7 @@ import dev.unpick.attach.setup.Sessions;
 import dev.unpick.attach.setup.Survey;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.lab.bench.Figures;
-import dev.unpick.lab.bench.NamedProvider;
+import dev.unpick.lab.bench.JarsEntry;
 import dev.unpick.lab.postgres.Programs;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.DecisionFilter;
@@ -80,7 +80,7 @@ final class Firm implements AutoCloseable {
     }
     site.installer = OWNER;
     site.startNodes(
-        NamedProvider.entryOf(new Billing())
+        JarsEntry.of(new Billing())
             + receivers.connectors()
             + (backedUp
                 ? "backup: {url: %s}\n".formatted(Files.createDirectory(site.backup()))

@@ -1,6 +1,5 @@
 package dev.unpick.lab.bench;
 
-import dev.unpick.model.Json;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.ServiceProvider;
 import java.util.List;
@@ -25,13 +24,6 @@ public final class NamedProvider implements ServiceProvider {
       throw new IllegalArgumentException(
           name + " must be a public class with a public constructor that takes nothing", e);
     }
-  }
-
-  /** The {@code jars} of a cluster file on this machine. */
-  public static String entryOf(ServiceProvider provider) {
-    Layout.Jar jar = jarOf(provider);
-    return "jars: [{path: %s, settings: %s}]\n"
-        .formatted(Json.write(jar.path().toString()), Json.write(jar.settings()));
   }
 
   static Layout.Jar jarOf(ServiceProvider provider) {
