@@ -83,6 +83,7 @@ public final class StartCache {
     Path draft = Path.of(file + ".draft");
     Process process =
         new ProcessBuilder(commandToMake(draft))
+            .directory(file.resolveSibling(".").toFile())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.to(file.resolveSibling("rehearsal.log").toFile()))
             .start();
@@ -115,6 +116,6 @@ public final class StartCache {
   }
 
   private static Optional<Path> file() {
-    return Optional.ofNullable(System.getProperty(FILE_PROPERTY)).map(Path::of);
+    return Optional.ofNullable(System.getProperty(FILE_PROPERTY)).map(Path::of).map(Path::toAbsolutePath);
   }
 }
