@@ -58,6 +58,20 @@ Three is the least that keeps `OutagesHoldUpLittle` as it was, since the simulat
 
 `SteadyRestartsTest` now ends within five or six restarts in all 8 seeds, and `turns-not-stored` fails it.
 
+### Counting each absence
+
+A turn ended only when all who were away at its start were back, so three took three whole restarts, however many leaders had failed over meanwhile. With restarts of 4.5 s no repair could be sealed before 13 s.
+Now each absence counts when it ends, and those that end together count once. The seal still holds only while the oldest open absence is under twice the longest that has ended.
+
+| Seeds 1 to 6 of the rig, mean (range) | First seal, s | Repair, s | Longest refusal, s |
+|---|---|---|---|
+| Restarts of 4 to 5 s, before | 12.0 | 15.8 (10.9 to 22.0) | 0.7 to 5.7 |
+| Now | 6.2 | 11.2 (8.4 to 13.8) | 0.4 to 2.4 |
+| Restarts of 3 to 3.75 s and failovers twice as slow, before | 7.7 | 11.6 (6.9 to 13.5) | 0.6 to 3.9 |
+| Now | 6.6 | 10.8 (9.2 to 13.5) | 0.7 to 3.6 |
+
+The price: if three other partitions fail over in the first seconds of a real outage, writes that read wrong values wait for up to twice the longest of those failovers. `OutagesHoldUpLittle` is unchanged. One of 150 seeds of `--outages` failed it, and does so without this change too (212198097530).
+
 ## The long refusals
 
 They were not the seal's. An idle partition refuses whatever reads another's wrong cell, so the source wakes it. It did that only before the repair could publish, or after it had itself been cleared in a round. A source that had missed the round did neither, and its readers refused for 46 s in the rig.

@@ -116,6 +116,8 @@ public final class StartCache {
   }
 
   private static Optional<Path> file() {
-    return Optional.ofNullable(System.getProperty(FILE_PROPERTY)).map(Path::of).map(Path::toAbsolutePath);
+    return Optional.ofNullable(System.getProperty(FILE_PROPERTY))
+        .map(Path::of)
+        .map(Path::toAbsolutePath);
   }
 }

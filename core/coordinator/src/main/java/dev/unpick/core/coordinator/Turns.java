@@ -2,8 +2,10 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.core.state.Register;
 import dev.unpick.model.codec.Codec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /**
@@ -15,7 +17,7 @@ final class Turns {
   /** After so many absences in a row, the next is expected to end like them. */
   private static final int ENOUGH = 3;
 
-  /** Shorter absences count together. They have also lasted for as long as it took to notice. */
+  /** Those that end within this count as one. Any has lasted at least a second in all. */
   private static final long SHORTEST_MICROS = 1_000_000 - Reports.SILENT_MICROS;
 
   private static final long LONGEST_MICROS = 300_000_000;
@@ -23,13 +25,16 @@ final class Turns {
   /** With nobody away for so long, the row has ended. */
   private static final long CALM_MICROS = 2_000_000;
 
+  /** Partitions that fell silent together. It lasts until all of them are back. */
+  record Absence(long since, List<Integer> away) {}
+
   /**
    * The absences in a row that have held one epoch up.
    *
-   * @param since when the present turn began
-   * @param away it lasts until these are back
+   * @param countedAt when the row began, or the last was counted
+   * @param open oldest first
    */
-  record Row(long epoch, int ended, long longestMicros, long since, List<Integer> away) {
+  record Row(long epoch, int ended, long longestMicros, long countedAt, List<Absence> open) {
     static final Row NONE = new Row(0, 0, 0, 0, List.of());
     static final Codec<Row> CODEC = Codec.json(Row.class);
   }
@@ -52,7 +57,10 @@ final class Turns {
   void observe(Set<Integer> absent, IntPredicate isSilent, long now) {
     Row row = stored.get();
     if (row.epoch != epoch) {
-      row = absent.isEmpty() ? row : new Row(epoch, 0, 0, now, List.copyOf(absent));
+      row =
+          absent.isEmpty()
+              ? row
+              : next(new Row(epoch, 0, 0, now, List.of()), absent, isSilent, now);
     } else {
       heldUpAt = heldUpAt == 0 || !absent.isEmpty() ? now : heldUpAt;
       row = Math.abs(now - heldUpAt) < CALM_MICROS ? next(row, absent, isSilent, now) : Row.NONE;
@@ -64,25 +72,34 @@ final class Turns {
   }
 
   private Row next(Row row, Set<Integer> absent, IntPredicate isSilent, long now) {
-    List<Integer> away = row.away.stream().filter(isSilent::test).toList();
-    long micros = Math.abs(now - row.since);
-    if (away.isEmpty() && !row.away.isEmpty() && micros >= SHORTEST_MICROS) {
-      long longest = Math.max(row.longestMicros, micros + Reports.SILENT_MICROS);
-      return new Row(epoch, row.ended + 1, longest, now, List.copyOf(absent));
+    var open = new ArrayList<Absence>();
+    var fresh = new TreeSet<>(absent);
+    long longest = row.longestMicros;
+    for (Absence absence : row.open) {
+      List<Integer> away = absence.away.stream().filter(isSilent::test).toList();
+      away.forEach(fresh::remove);
+      if (away.isEmpty()) {
+        long micros = Math.max(SHORTEST_MICROS, Math.abs(now - absence.since));
+        longest = Math.max(longest, micros + Reports.SILENT_MICROS);
+      } else {
+        open.add(new Absence(absence.since, away));
+      }
+    }
+    boolean counts =
+        open.size() < row.open.size() && Math.abs(now - row.countedAt) >= SHORTEST_MICROS;
+    if (!fresh.isEmpty()) {
+      open.add(new Absence(now, List.copyOf(fresh)));
     }
     return new Row(
-        epoch,
-        row.ended,
-        row.longestMicros,
-        row.since,
-        away.isEmpty() ? List.copyOf(absent) : away);
+        epoch, row.ended + (counts ? 1 : 0), longest, counts ? now : row.countedAt, open);
   }
 
   /** An absence that lasts much longer than the others is no turn. */
   boolean areTaken(long now) {
     Row row = stored.get();
+    long since = row.open.isEmpty() ? row.countedAt : row.open.getFirst().since;
     return row.epoch == epoch
         && row.ended >= ENOUGH
-        && Math.abs(now - row.since) < Math.min(2 * row.longestMicros, LONGEST_MICROS);
+        && Math.abs(now - since) < Math.min(2 * row.longestMicros, LONGEST_MICROS);
   }
 }

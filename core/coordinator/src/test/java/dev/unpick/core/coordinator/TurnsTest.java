@@ -50,6 +50,24 @@ class TurnsTest {
   }
 
   @Test
+  void absencesThatOverlapCountEach_onceTheLongestHasEnded() {
+    List.of(Set.of(1), Set.of(1, 2), Set.of(1), Set.of(1, 3), Set.of(1))
+        .forEach(absent -> run(900, absent));
+    assertThat(turns.areTaken(now)).isFalse();
+
+    run(4000, Set.of(4));
+    assertThat(turns.areTaken(now)).isTrue();
+  }
+
+  @Test
+  void partitionsThatComeBackTogetherAreOneAbsence() {
+    List.of(Set.of(1), Set.of(1, 2), Set.of(1, 2, 3)).forEach(absent -> run(500, absent));
+    List.of(Set.of(2, 3), Set.of(3), Set.of(4)).forEach(absent -> run(100, absent));
+
+    assertThat(turns.areTaken(now)).isFalse();
+  }
+
+  @Test
   void shortAbsencesCountTogether() {
     takeTurns(100, 8);
     assertThat(turns.areTaken(now)).isFalse();
