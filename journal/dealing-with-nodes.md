@@ -31,7 +31,7 @@ The last two changes were counted together. The entries and messages are the bys
 | **Bundles of the same envelopes, with a short line for one that is unchanged** | Chosen. Machines do not know whether they are on a node, so hosts without nodes and all loss checks are as they were |
 
 So the wire follows the nodes, but the coordinator still reads two lines a second for each partition. Each bystander also gets four directives for a repair, and answers them: block, write-ahead, end and release.
-A step passes over those that need nothing, so its pause is 2 µs for each partition, and not 10 or 100.
+A step passes over those that need nothing, so its pause is 3 µs for each partition, and not 10 or 100.
 
 A node vouches for a leader that has spoken within 3 s. Without that limit, a leader that can commit nothing would hold a repair up unnoticed. Time in which the coordinator itself did not run counts for nobody's silence.
 
@@ -44,6 +44,17 @@ A node vouches for a leader that has spoken within 3 s. Without that limit, a le
 
 Three things must outlast a leader, and cause an entry: a block or its end, that an epoch is being applied (an idle partition promises to refuse what is stale), and one copy of the write-ahead.
 If no partition is touched, the coordinator asks three for that copy. A sweep that the index has nothing for is no longer a job.
+
+## A zone's failover
+
+With 1,500 partitions on nine nodes, three were killed in mid-repair, and their leaders came back one by one between 0.7 and 1.2 s later. Each return began another outage round, and every partition takes part in those.
+
+| | Reports and directives | Bytes | A bystander's entries |
+|---|---|---|---|
+| Rounds begin at once | 106,170 | 34.4 MB | 4 |
+| Rounds wait 5 ms for each partition past 200, and 5 s at most | 14,747 | 3.5 MB | 1 |
+
+A long outage still has every partition report ten times a second. A bystander cannot stay out of a round, since it must guard against what the absent can reach.
 
 ## Cuts
 

@@ -48,10 +48,13 @@ final class ManyNodesTest {
     Shop(int partitions, int nodeCount, int orders) {
       Handler<Order> buy =
           Handler.of(
-              BUY,
-              1,
-              (it, order) ->
-                  it.row(ORDERS, order.id).insert().set(PAID, it.lookUp(PRICES, "tea").get(PRICE)));
+                  BUY,
+                  1,
+                  (it, order) ->
+                      it.row(ORDERS, order.id)
+                          .insert()
+                          .set(PAID, it.lookUp(PRICES, "tea").get(PRICE)))
+              .writes(ORDERS);
       Service shop = Service.named("shop").tables(PRICES, ORDERS).handler(buy).build();
       unpick = TestCluster.of(new Catalog().add(shop, partitions), Settings.defaults("test"));
       cluster = unpick.cluster();
@@ -175,6 +178,29 @@ final class ManyNodesTest {
             .toArray();
 
     assertThat(messages[1]).isLessThan(messages[0] * 5 / 4);
+  }
+
+  @Test
+  void aZonesFailoverBeginsNoOutageRound() {
+    int partitions = 600;
+    var shop = new Shop(partitions, 9, 24);
+    shop.damaged.forEach(it -> it.holdRepair(true));
+    RepairView repair = shop.revoke(true);
+    shop.runFor(300);
+    Shop.Counts counts = shop.count();
+
+    var lost = new ArrayList<Group>();
+    IntStream.of(0, 3, 6).forEach(node -> lost.addAll(shop.nodes.kill(node)));
+    shop.damaged.forEach(it -> it.holdRepair(false));
+    shop.runFor(700);
+    for (int index = 0; index < lost.size(); index++) {
+      shop.cluster.timeline().after(index * 1000L, lost.get(index)::start);
+    }
+    shop.runFor(1500);
+
+    assertThat(counts.mostEntries).isOne();
+    assertThat(counts.reportsAndDirectives).isLessThan(12L * partitions);
+    assertThat(shop.unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
   }
 
   @Test

@@ -77,54 +77,38 @@ public sealed interface Ruling {
           lastClock);
     }
 
-    /** The same for one partition's actions, without the clock values of all the others. */
-    public Revoke in(int partition) {
+    /** The same with the clock values of only some partitions. See {@link #clocksMatterAfter}. */
+    public Revoke in(Set<Integer> partitions) {
       return new Revoke(
           principal,
           sinceMicros,
           untilMicros,
           orderedMicros,
-          entryOf(partition, cuts),
-          entryOf(partition, priorClocks),
+          entriesOf(partitions, cuts),
+          entriesOf(partitions, priorClocks),
           unsureMicros,
           only,
           lastClock);
     }
 
-    /** The same with the cuts of only some partitions. See {@link #cutMattersAfter}. */
-    public Revoke cutIn(Set<Integer> partitions) {
-      if (cuts == null) {
-        return this;
-      }
-      var kept = new TreeMap<Integer, Long>();
-      partitions.stream().filter(cuts::containsKey).forEach(it -> kept.put(it, cuts.get(it)));
-      return new Revoke(
-          principal,
-          sinceMicros,
-          untilMicros,
-          orderedMicros,
-          kept,
-          priorClocks,
-          unsureMicros,
-          only,
-          lastClock);
-    }
-
-    /** Up to this clock value, it means the same for a partition's actions without its cut. */
-    public long cutMattersAfter(int partition) {
-      Long cut = cuts == null ? null : cuts.get(partition);
-      return cut == null
+    /** Up to this clock value, it means the same for a partition's actions without its entries. */
+    public long clocksMatterAfter(int partition) {
+      Long known = knownClock(partition);
+      return known == null
           ? Long.MAX_VALUE
           : Stream.of(orderedMicros, unsureMicros)
               .filter(Objects::nonNull)
               .mapToLong(micros -> Math.max(0, micros - 1))
-              .reduce(cut, Math::min);
+              .reduce(known, Math::min);
     }
 
-    private static @Nullable Map<Integer, Long> entryOf(
-        int partition, @Nullable Map<Integer, Long> clocks) {
-      Long clock = clocks == null ? null : clocks.get(partition);
-      return clock == null ? null : Map.of(partition, clock);
+    private static @Nullable Map<Integer, Long> entriesOf(
+        Set<Integer> partitions, @Nullable Map<Integer, Long> clocks) {
+      var kept = new TreeMap<Integer, Long>();
+      if (clocks != null) {
+        partitions.stream().filter(clocks::containsKey).forEach(it -> kept.put(it, clocks.get(it)));
+      }
+      return kept.isEmpty() ? null : kept;
     }
 
     public Revoke endedAt(long clock) {

@@ -45,7 +45,7 @@ public final class Coordinator implements Machine {
   private static final long STEP_MICROS = 2_000;
 
   /** A step visits every partition, and must leave time for taking their reports. */
-  private static final long STEP_MICROS_PER_PARTITION = 2;
+  private static final long STEP_MICROS_PER_PARTITION = 3;
 
   private static final long QUIET_MICROS_PER_PARTITION = 20;
   private static final long QUIET_STEP_MICROS = 50_000;

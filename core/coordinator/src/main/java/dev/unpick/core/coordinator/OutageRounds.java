@@ -28,6 +28,10 @@ final class OutageRounds {
   /** Held cells can keep damaging free ones, and must not be sealed all the time for that. */
   private static final long UNSEALED_MICROS = 1_000_000;
 
+  private static final int FEW_PARTITIONS = 200;
+  private static final long GRACE_MICROS_PER_PARTITION = 5_000;
+  private static final long LONGEST_GRACE_MICROS = 5_000_000;
+
   private final Catalog catalog;
   private final Reports reports;
   private final Repair repair;
@@ -39,6 +43,7 @@ final class OutageRounds {
   private long order;
   private boolean cleared;
   private long switchedAt;
+  private long neededAt;
   private Position frontier = Position.START;
 
   // The last reach, and the flows and calls that it is from.
@@ -115,6 +120,10 @@ final class OutageRounds {
   void advance(Set<Integer> absent, boolean stalled, Position floor, long now) {
     owed.settle(repair.epoch(), (it, round) -> stageOf(it, round) == Outage.Stage.SWITCHED);
     boolean needed = stalled || !absent.isEmpty();
+    if (!needed || neededAt == 0) {
+      neededAt = needed ? now : 0;
+    }
+    needed &= Math.abs(now - neededAt) >= graceMicros();
     if (outage == null || !outage.absent().equals(absent) || !needed) {
       outage = needed ? begin(absent, floor, now) : null;
       reach = null;
@@ -128,6 +137,15 @@ final class OutageRounds {
             .position();
     backlog.observe(frontier, reports.furthestClock());
     outage = round.sealed() ? whileSealed(round, now) : whileUnsealed(round, now);
+  }
+
+  /**
+   * Every partition takes part in a round, and again whenever one comes back. So where there are
+   * many, a node's leaders first get the time to move.
+   */
+  private long graceMicros() {
+    int many = reports.partitions().size() - FEW_PARTITIONS;
+    return Math.clamp(many * GRACE_MICROS_PER_PARTITION, 0, LONGEST_GRACE_MICROS);
   }
 
   private Outage whileUnsealed(Outage round, long now) {

@@ -196,7 +196,8 @@ final class RepairProgress {
 
   /** Those that have not said that its revocations' cuts make no difference there. */
   @Nullable Set<Integer> mayHaveSlips() {
-    if (repair.rulingsOf(Ruling.Revoke.class).stream().allMatch(it -> it.cuts() == null)) {
+    if (repair.rulingsOf(Ruling.Revoke.class).stream()
+        .allMatch(it -> it.cuts() == null && it.priorClocks() == null)) {
       return null;
     }
     var partitions = new TreeSet<>(reports.partitions());

@@ -46,7 +46,7 @@ final class RevocationDelta {
   private void follow(Ruling.OnPrincipal ruling, List<InForce> inForce, List<Ended> ended) {
     switch (ruling) {
       case Ruling.Revoke ordered -> {
-        Ruling.Revoke revocation = repair.cutIn == null ? ordered : ordered.cutIn(repair.cutIn);
+        Ruling.Revoke revocation = repair.cutIn == null ? ordered : ordered.in(repair.cutIn);
         inForce.add(new InForce(repair.id, revocation));
         changed.add(revocation);
       }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Tells partitions of one repair's rulings, a bounded part at a time. */
@@ -88,10 +89,10 @@ final class RulingSender {
         delta.after().stream().map(PrincipalState::principal).toList(),
         delta.after().stream()
             .flatMap(state -> state.revocations().stream())
-            .map(each -> each.in(partition))
+            .map(each -> each.in(Set.of(partition)))
             .toList(),
         Stream.concat(delta.changed().stream(), redoneRevocations())
-            .map(each -> each.in(partition))
+            .map(each -> each.in(Set.of(partition)))
             .toList(),
         own,
         repair.patches(),

@@ -24,19 +24,14 @@ import dev.unpick.core.review.ReviewMessage;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
-import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
-import dev.unpick.model.Quota;
 import dev.unpick.model.api.Claimed;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.HistoryCodec;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,24 +42,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A partition's dealings with the coordinator: it obeys directives, and sends reports. */
 final class CoordinatorClient {
-  private static final long NEWS_MICROS = 3_000;
-  private static final long BOUNDING_MICROS = 10_000;
-  private static final long BACKLOG_MICROS = 25_000;
-  private static final long BUSY_MICROS = 100_000;
-  private static final long UNTOUCHED_MICROS = 250_000;
-  private static final long QUIET_MICROS = 500_000;
-
   /** A restore does again all the repairs whose ends some partition had not stored. */
   private static final long POSTPONED_MICROS = 5_000_000;
 
   private static final long SPREAD_MICROS = 2_000;
-
-  private static final int FOLLOW_UPS_PER_REPORT = 2000;
-
-  /** While a repair is applied, reports are many. */
-  private static final int FOLLOW_UPS_PER_BUSY_REPORT = 64;
-
-  private static final int BYTES_PER_BUSY_REPORT = 32 << 10;
 
   /** Reads this far below the horizon can still be cited by actions above it. */
   private static final long GRACE_MICROS = Limits.RECEIPT_LIFETIME.plusHours(1).toNanos() / 1000;
@@ -86,12 +67,10 @@ final class CoordinatorClient {
   private final PartitionReviews reviews;
   private final EarlierFailures earlierFailures;
   private final EarlierUndos earlierUndos;
-  private final StateTable<Long, Ruling.Verdict> followUps;
-  private final Register<Long> followUpsMade;
-  private final Register<Long> followUpsTaken;
+  private final FollowUps followUps;
+  private final ReportSender sender;
   private final Register<List<Long>> withheld;
   private long reports;
-  private @Nullable Sent last;
 
   /** The last directive that this leader has followed in full. */
   private Version followed = Version.NONE;
@@ -102,14 +81,8 @@ final class CoordinatorClient {
   private Map<Long, Claimed> lastClaims = Map.of();
   private long lastMoveChanges;
   private long furthestClock;
-  private long reportGap;
-  private long reportedAt;
   private long storedAt;
-  private boolean news = true;
-  private boolean busy;
   private Lapse lapse = Lapse.NONE;
-
-  private record Sent(Report report, Lineage.Footing footing) {}
 
   CoordinatorClient(
       Parts parts,
@@ -139,14 +112,8 @@ final class CoordinatorClient {
     earlierFailures = new EarlierFailures(parts);
     earlierUndos = new EarlierUndos(parts, this::requestVerdict);
     reviews = new PartitionReviews(parts, outbox);
-    followUps =
-        staging.table(
-            Spaces.META,
-            Tables.Meta.FOLLOW_UPS,
-            number -> Keys.of(number.longValue()),
-            HistoryCodec.VERDICT);
-    followUpsMade = staging.register(Spaces.META, Tables.Meta.FOLLOW_UPS_MADE, Codec.NUMBER, 0L);
-    followUpsTaken = staging.register(Spaces.META, Tables.Meta.FOLLOW_UPS_TAKEN, Codec.NUMBER, 0L);
+    followUps = new FollowUps(staging);
+    sender = new ReportSender(parts.post(), repairs, gate);
     withheld = staging.register(Spaces.META, Tables.Meta.WITHHELD, Codec.NUMBERS, List.of());
 
     outbox.withhold(withheld.get());
@@ -220,23 +187,22 @@ final class CoordinatorClient {
   }
 
   void requestVerdict(Ruling.Verdict verdict) {
-    followUps.put(followUpsMade.get(), verdict);
-    followUpsMade.set(followUpsMade.get() + 1);
+    followUps.add(verdict);
   }
 
   void review(ReviewMessage message) {
     reviews.receive(message, lapse.before());
-    news |= message instanceof ReviewMessage.End;
+    sender.hurry(message instanceof ReviewMessage.End);
   }
 
   /** The last report is outdated, or the coordinator has dropped it for its stamps. */
   void reportAgain() {
-    news = true;
+    sender.hurry(true);
   }
 
   /** Answers the coordinator's question about this copy of the revocation log. */
   void recall(Lineage.Recall question) {
-    news = true;
+    reportAgain();
     if (question.digest() == revocations.digest()) {
       var page =
           new Lineage.Recall(
@@ -256,7 +222,7 @@ final class CoordinatorClient {
     gossip.advertise();
     parts.clock().advance(revocations.lastClock());
     if (revocations.version() < standing.blockVersion() || !mandate.follows(stamp.get())) {
-      news = true;
+      reportAgain();
       return;
     }
     if (!directive.version().replaces(obeyed.get()) || directive.leader() != recovery.tenure()) {
@@ -265,14 +231,14 @@ final class CoordinatorClient {
 
     if (mandate.restore() != null && !isEnlisted() && lastRestore.lineage() == 0) {
       recovery.foundedAfter(mandate.restore(), lastRestore, now);
-      news = true;
+      reportAgain();
       return;
     }
     gossip.directed(now);
     var _ = lastRestore.takeLaterOrders();
     storedCallees = directive.callees();
     furthestClock = directive.furthestClock();
-    reportGap = directive.reportGapMicros();
+    sender.keepGap(directive.reportGapMicros());
     parts.loss().follow(mandate);
     earlierFailures.directed();
     if (isEnlisted()) {
@@ -283,7 +249,7 @@ final class CoordinatorClient {
     if (!directive.withheld().equals(withheld.get())) {
       withheld.set(directive.withheld());
       outbox.withhold(directive.withheld());
-      news = true;
+      reportAgain();
     }
     parts.questions().confirmed(directive.version().tenure(), directive.questions());
     outbox.abandonNetting(directive.nettingLostThrough());
@@ -312,10 +278,7 @@ final class CoordinatorClient {
       catchUp(directive.furthestClock(), now);
       parts.clock().advance(standing.horizon());
     }
-    while (followUpsTaken.get() < directive.followUpsTaken()) {
-      followUps.put(followUpsTaken.get(), null);
-      followUpsTaken.set(followUpsTaken.get() + 1);
-    }
+    followUps.dropBefore(directive.followUpsTaken());
     outbox.done(standing.lastDone(), directive.changedEffects());
     outbox.permits().grant(directive.grants(), directive.movesCopied());
     outbox.holdCorrections(directive.awaitingResults());
@@ -335,7 +298,7 @@ final class CoordinatorClient {
       parts.questions().expireBefore(lapse.listsFrom());
       parts.flows().expireBefore(standing.horizon());
     }
-    news |= !standing.equals(before);
+    sender.hurry(!standing.equals(before));
     followed = directive.version();
     // Once it has said that it is idle, its next leader must refuse what may be stale.
     return !applying.containsAll(repairs.applyingEpochs())
@@ -358,7 +321,7 @@ final class CoordinatorClient {
   /** The coordinator needs one stored copy of the revocation log. */
   void store() {
     parts.staging().stopPostponing();
-    news = true;
+    reportAgain();
   }
 
   void hear(Frame.Unchanged directive, long now) {
@@ -378,7 +341,7 @@ final class CoordinatorClient {
 
   /** A report may be the last for a long time, and cannot speak for the actions after it. */
   private long pinClock(long now) {
-    if (followUpsTaken.get() < followUpsMade.get()) {
+    if (!followUps.isEmpty()) {
       return 0; // A report may leave some out.
     }
     Position undecided =
@@ -396,54 +359,23 @@ final class CoordinatorClient {
     return draft.applying() ? draft.awaiting(unconfirmed) : draft;
   }
 
-  private Frame frameOf(Report report, Lineage.Footing footing) {
-    if (last != null
-        && !(news || busy || gate.awaitsAnswer())
-        && report.repeats(last.report)
-        && footing.equals(last.footing)) {
-      last = new Sent(last.report.at(report.clock(), report.pinClock()), footing);
-      return new Frame.Unchanged(last.report.version(), report.clock(), report.pinClock());
-    }
-    last = new Sent(report, footing);
-    return new Frame.Control(
-        ControlCodec.REPORT.encode(report), Lineage.Footing.CODEC.encode(footing));
-  }
-
   /** Reports if it is time. Call it last before a seal, so that the report matches the batch. */
   void flush(long now) {
     asBystander(
         () -> {
-          news |= repairs.flush(now) && !repairs.hasBacklog();
+          sender.hurry(repairs.flush(now) && !repairs.hasBacklog());
           return true;
         });
     Map<Long, Claimed> claims = outbox.permits().asked();
     long moveChanges = outbox.permits().moves().changes();
-    news |= !claims.equals(lastClaims) || moveChanges != lastMoveChanges;
+    sender.hurry(!claims.equals(lastClaims) || moveChanges != lastMoveChanges);
     lastClaims = claims;
     lastMoveChanges = moveChanges;
-    long pause =
-        news
-            ? NEWS_MICROS
-            : repairs.isBounding()
-                ? BOUNDING_MICROS
-                : busy || gate.awaitsAnswer()
-                    ? BUSY_MICROS
-                    : repairs.isOpen() ? UNTOUCHED_MICROS : QUIET_MICROS;
-    pause = !news && repairs.hasBacklog() ? BACKLOG_MICROS : pause;
-    if (Math.abs(now - reportedAt) < Math.max(pause, reportGap)) {
+    if (!sender.isDue(now)) {
       return;
     }
     List<Report.Progress> drafts =
         repairs.progress(now).stream().map(draft -> asReported(draft, now)).toList();
-    var verdicts = new ArrayList<Ruling.Verdict>();
-    Quota room =
-        drafts.stream().anyMatch(Report.Progress::applying)
-            ? new Quota(FOLLOW_UPS_PER_BUSY_REPORT, BYTES_PER_BUSY_REPORT)
-            : Quota.page(FOLLOW_UPS_PER_REPORT);
-    for (long next = followUpsTaken.get(); next < followUpsMade.get() && !room.isSpent(); next++) {
-      verdicts.add(Objects.requireNonNull(followUps.get(next)));
-      room.spend(verdicts.getLast().chars());
-    }
     Directive.Standing standing = repairs.standing();
     var report =
         new Report(
@@ -456,8 +388,8 @@ final class CoordinatorClient {
             pinClock(now),
             outbox.awaitedResults(),
             outbox.unanswered() + (reported != null && reported.trailsItsUndos() ? 1 : 0),
-            followUpsTaken.get(),
-            verdicts,
+            followUps.first(),
+            followUps.page(drafts.stream().anyMatch(Report.Progress::applying)),
             drafts,
             withheld.get(),
             repairs.fences(),
@@ -480,17 +412,6 @@ final class CoordinatorClient {
             parts.loss().foundAt(),
             parts.loss().get(),
             parts.loss().left());
-    parts.post().send(Catalog.COORDINATOR, frameOf(report, footing));
-    if (gate.awaitsAnswer()) {
-      parts.post().send(Catalog.COORDINATOR, new Frame.Ping());
-    }
-    gate.reported();
-    reportedAt = now;
-    news = false;
-    busy =
-        report.unanswered() > 0
-            || !verdicts.isEmpty()
-            || report.survey() != null
-            || !drafts.stream().allMatch(Report.Progress::isUntouched);
+    sender.send(report, footing, now);
   }
 }

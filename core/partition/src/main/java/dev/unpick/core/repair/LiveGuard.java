@@ -249,6 +249,7 @@ final class LiveGuard {
   /** A live action has been committed. It has a taint if it has to be drafted. */
   void ran(Action action, @Nullable Taint taint) {
     if (taint != null) {
+      attempt.touch();
       taint.join(action, queue);
     }
     if (publisher.partial().guard().isOn()) {

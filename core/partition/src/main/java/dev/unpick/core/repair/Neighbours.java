@@ -4,6 +4,7 @@ import dev.unpick.core.control.Overtaking;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** How an attempt stands to the partition's others: it overtakes one, or pauses for one. */
@@ -87,6 +88,7 @@ final class Neighbours {
   void closed(long epoch, UsedCells used, boolean hasPublished) {
     Passed ahead = ahead();
     if (ahead != null && hasOvertaken() && !used.isWhole()) {
+      Objects.requireNonNull(open.get(overtaker.ahead())).touch();
       overtaker.handOver(epoch, ahead.rebaser);
     } else if (ahead != null && hasPublished) {
       overtaker.forEachKey(ahead.keys::dropCache);

@@ -188,6 +188,7 @@ public final class RepairAttempt {
     guard =
         new LiveGuard(this, number, parts, keys, queue, notices, publisher, handFixes, frontier);
     List.copyOf(keys.all()).forEach(queue::review);
+    touched = hasTakenPart();
   }
 
   private void review(OpenKey key) {
@@ -249,24 +250,34 @@ public final class RepairAttempt {
 
   /** Once a partition has been seen idle, only a repair message may make it active again. */
   boolean isActive() {
-    return rulings.count() == 0
-        || !queuedFrom().equals(Position.END)
+    return rulings.count() == 0 || (touched && hasWork());
+  }
+
+  private boolean hasWork() {
+    return !queuedFrom().equals(Position.END)
         || !scouting.lowMark().equals(Position.END)
         || (isAlone() ? arrivals.isBusy() : !amendments.isEmpty() || arrivals.hasFreshNotice())
         || keys.hasDrafts();
   }
 
-  /** Whether it has never had anything to do. It is asked before any work is done. */
+  /** Whether it has never had anything to do. */
   boolean isBystander() {
-    touched =
-        touched
-            || isActive()
-            || !tallies.get().equals(Tally.EMPTY)
-            || !messenger.links().received().isEmpty()
-            || publisher.partial().outage() != null
-            || rulings.redoes()
-            || !rulings.changedPatches().isEmpty();
-    return !touched;
+    return !touched && rulings.count() > 0;
+  }
+
+  /** Call it whenever anything but a directive may give it work. */
+  void touch() {
+    touched = true;
+  }
+
+  private boolean hasTakenPart() {
+    return hasWork()
+        || arrivals.isBusy()
+        || !tallies.get().equals(Tally.EMPTY)
+        || !messenger.links().received().isEmpty()
+        || publisher.partial().outage() != null
+        || rulings.redoes()
+        || !rulings.changedPatches().isEmpty();
   }
 
   boolean hasNoSlips() {
@@ -319,6 +330,7 @@ public final class RepairAttempt {
       fenceAdmission.frontierMoved(now);
       news |= arrivals.frontierAt(drive.frontier());
     }
+    touched = touched || hasTakenPart();
     if (drive.applying() && (isActive() || drive.outage() != null)) {
       parts.clock().advance(drive.clock());
     }
@@ -354,7 +366,7 @@ public final class RepairAttempt {
   }
 
   void receive(int from, Frame.Packet packet) {
-    touched = true;
+    touch();
     // Its sender keeps it, and tries again.
     if (messenger.links().arrivedBytes() <= memoryBudget.packets()) {
       messenger.links().receive(from, packet);
@@ -362,7 +374,7 @@ public final class RepairAttempt {
   }
 
   void receive(int from, Frame.Hint hint, long now) {
-    touched = true;
+    touch();
     // A guess notes the real input, which an overtaker may be about to change.
     if (!neighbours.pause(number)) {
       scouting.receive(from, Signal.CODEC.decode(hint.signal()), now);
@@ -393,7 +405,7 @@ public final class RepairAttempt {
   /** One slice. Returns whether there is more to do before the next drain. */
   boolean work(long now) {
     jobs.releaseCommitted();
-    if (isBystander() || rulings.count() == 0 || growth.isFull() || neighbours.obstacle() != null) {
+    if (!touched || rulings.count() == 0 || growth.isFull() || neighbours.obstacle() != null) {
       return false;
     }
     if (jobs.hasFinished()) {
@@ -524,6 +536,9 @@ public final class RepairAttempt {
   }
 
   Report.Progress progress(long now) {
+    if (!touched && hasWork()) {
+      throw new IllegalStateException("Epoch " + number + " has got work unnoticed");
+    }
     news = false;
     return new Report.Progress(
         number,

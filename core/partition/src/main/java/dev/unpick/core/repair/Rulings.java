@@ -175,7 +175,7 @@ final class Rulings {
   }
 
   private boolean mayHaveSlips(Ruling.Revoke revocation) {
-    long clock = revocation.cutMattersAfter(partition);
+    long clock = revocation.clocksMatterAfter(partition);
     return clock != Long.MAX_VALUE
         && requestsOf(revocation, Position.after(clock)).findsAny(history, Position.START);
   }

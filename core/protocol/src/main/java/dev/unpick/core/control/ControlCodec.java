@@ -186,16 +186,20 @@ public final class ControlCodec {
 
     long last = in.number();
     long relapses = last < 0 ? in.number() : 0;
-    return new Tally(
-        actions,
-        outside,
-        messages,
-        executions,
-        published,
-        last < 0 ? ~last : last,
-        relapses < 0 ? ~relapses : relapses,
-        relapses < 0 ? SUMS.reader().apply(in) : null,
-        relapses < 0 ? SUMS.reader().apply(in) : null);
+    var tally =
+        new Tally(
+            actions,
+            outside,
+            messages,
+            executions,
+            published,
+            last < 0 ? ~last : last,
+            relapses < 0 ? ~relapses : relapses,
+            relapses < 0 ? SUMS.reader().apply(in) : null,
+            relapses < 0 ? SUMS.reader().apply(in) : null);
+    return tally.equals(Tally.EMPTY)
+        ? Tally.EMPTY
+        : tally; // Most are, and are compared with it often.
   }
 
   /** The first count is complemented if one of kept actions follows. */

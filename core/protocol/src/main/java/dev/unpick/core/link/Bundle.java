@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * All that one node's partitions and the coordinator have for each other, in one direction.
  *
- * @param leading towards the coordinator, the partitions that the node vouches for
+ * @param leading the partitions that the node vouches for, which it names a few times a second
  */
 public record Bundle(String node, List<Integer> leading, List<Item> items) {
   /** A bundle ends with the item that takes it past this. */

@@ -38,12 +38,14 @@ public final class NodePost {
   private long waitingBytes;
   private boolean hasNews;
   private long sentAt;
+  private long beatAt;
   private long wakeAt = Long.MAX_VALUE;
 
   public NodePost(String node, Host host) {
     this.node = node;
     this.host = host;
     sentAt = host.micros() - BEAT_MICROS;
+    beatAt = sentAt;
   }
 
   public void add(int partition, byte[] envelope) {
@@ -79,12 +81,17 @@ public final class NodePost {
   }
 
   private long dueAt() {
-    return sentAt + (hasNews ? GAP_MICROS : BEAT_MICROS);
+    return Math.min(hasNews ? sentAt + GAP_MICROS : Long.MAX_VALUE, beatAt + BEAT_MICROS);
   }
 
   private void send(long now) {
-    spokeAt.entrySet().removeIf(it -> now - it.getValue() > STUCK_MICROS);
-    var bundle = new Bundle(node, spokeAt.keySet().stream().filter(host::leads).toList(), waiting);
+    List<Integer> leading = List.of();
+    if (now >= beatAt + BEAT_MICROS) {
+      beatAt = now;
+      spokeAt.values().removeIf(at -> now - at > STUCK_MICROS);
+      leading = spokeAt.keySet().stream().filter(host::leads).toList();
+    }
+    var bundle = new Bundle(node, leading, waiting);
     waiting = new ArrayList<>();
     waitingBytes = 0;
     hasNews = false;
