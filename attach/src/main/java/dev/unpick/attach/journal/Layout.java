@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation shared by the layouts between which values keep their meaning
  * @param firstWidth that of the generation's first layout
- * @param renames by slot and by any of them, all names that an enum's value has had, oldest first
+ * @param renames by slot, those in which an enum's value has been renamed in this generation
  * @param widened by slot, the numbers whose scale has grown in this generation
  * @param filled what all rows got in the columns that were added in it, where that is known
  */
@@ -28,7 +28,7 @@ public record Layout(
     long generation,
     Body body,
     int firstWidth,
-    Map<Integer, Map<String, List<String>>> renames,
+    Map<Integer, Renames> renames,
     Map<Integer, Widening> widened,
     Image filled) {
   /** In an image, a slot that its layout lacks. No text of PostgreSQL's has this character. */
@@ -78,7 +78,13 @@ public record Layout(
       @Nullable Integer scale,
       @Nullable Integer places,
       @Nullable List<String> labels,
-      @Nullable Boolean touched) {}
+      Renames.@Nullable Form form,
+      @Nullable Boolean touched) {
+    /** Release 0.6.0 gave no form, and followed only the renaming of a column's own values. */
+    private Renames.Form enums() {
+      return form != null ? form : new Renames.Form(labels, null, null);
+    }
+  }
 
   /**
    * A foreign key, with its slots in the order of the other table's primary key. Format 1 gave a
@@ -116,9 +122,9 @@ public record Layout(
       if (was == null) {
         continue;
       }
-      if (was.labels != null && now.labels != null && was.labels.size() == now.labels.size()) {
-        renames.put(
-            now.slot, renamed(renames.getOrDefault(now.slot, Map.of()), was.labels, now.labels));
+      Renames names = renames.getOrDefault(now.slot, Renames.NONE).then(was.enums(), now.enums());
+      if (!names.equals(Renames.NONE)) {
+        renames.put(now.slot, names);
       }
       if (was.scale != null && now.scale != null && !was.scale.equals(now.scale)) {
         widened.put(now.slot, new Widening(requireNonNull(earlier.firstScale(was)), now.scale));
@@ -133,24 +139,22 @@ public record Layout(
     return body.columns.stream().filter(it -> it.slot == slot).findFirst().orElse(null);
   }
 
-  private static Map<String, List<String>> renamed(
-      Map<String, List<String>> earlier, List<String> was, List<String> now) {
-    var all = new HashMap<>(earlier);
-    for (int at = 0; at < was.size(); at++) {
-      if (!now.contains(was.get(at))) {
-        var names = new ArrayList<>(earlier.getOrDefault(was.get(at), List.of(was.get(at))));
-        names.add(now.get(at));
-        names.forEach(name -> all.put(name, names));
-      }
-    }
-    return all;
+  /** A value of this generation, with the names that its enums' values had at first. */
+  private @Nullable String first(int slot, @Nullable String value) {
+    Renames names = renames.get(slot);
+    return names == null ? value : names.spell(value, List::getFirst);
   }
 
-  /** All that a value has been called in this generation. Empty unless it was renamed. */
-  public List<String> namesOf(int slot, @Nullable String value) {
-    return value == null
-        ? List.of()
-        : renames.getOrDefault(slot, Map.of()).getOrDefault(value, List.of());
+  /** The same for a row. It may be the given one. */
+  public Image first(Image row) {
+    if (renames.isEmpty()) {
+      return row;
+    }
+    Image spelled = row.copy();
+    renames.keySet().stream()
+        .filter(row::knows)
+        .forEach(slot -> spelled.set(slot, first(slot, row.get(slot))));
+    return spelled;
   }
 
   /** The scale in which Unpick holds a column throughout the generation. */
@@ -165,8 +169,8 @@ public record Layout(
     if (widening != null && widening.now >= 0) {
       return CellChange.withPlaces(value, widening.now);
     }
-    List<String> names = namesOf(slot, value);
-    return names.isEmpty() ? value : names.getLast();
+    Renames names = renames.get(slot);
+    return names == null ? value : names.spell(value, List::getLast);
   }
 
   /** A value as Unpick is told it. */
@@ -175,10 +179,11 @@ public record Layout(
     if (widening != null) {
       return Values.reported(CellChange.withPlaces(row.get(slot), widening.first));
     }
-    List<String> names = namesOf(slot, row.get(slot));
-    return names.isEmpty()
-        ? Values.reported(row.get(slot))
-        : CellChange.renamed(names.getLast(), names.getFirst());
+    String first = first(slot, row.get(slot));
+    String now = current(slot, first);
+    return first == null || now == null || now.equals(first) || Values.isLong(first)
+        ? Values.reported(first)
+        : CellChange.renamed(now, first);
   }
 
   /** The recorded columns with some names, or null if one is missing. */
@@ -245,9 +250,9 @@ public record Layout(
    */
   public RowName nameOf(Image row) {
     if (hasKey()) {
-      return new RowName(generation, Values.key(row, body.key));
+      return new RowName(generation, Values.key(first(row), body.key));
     }
-    Image whole = widened(row);
+    Image whole = widened(first(row));
     var slots =
         new ArrayList<>(
             body.columns.stream().filter(each -> !each.generated).map(Column::slot).toList());
@@ -271,7 +276,7 @@ public record Layout(
 
   /** Another name of a row, by the values to which a foreign key refers. No key starts like it. */
   public RowName aliasOf(Image row, List<Integer> slots) {
-    return new RowName(generation, UNKNOWN + slots + Values.key(row, slots));
+    return new RowName(generation, UNKNOWN + slots + Values.key(first(row), slots));
   }
 
   /** The first of its stored columns in which two images are known to differ. */
@@ -281,8 +286,8 @@ public record Layout(
           && one.knows(column.slot)
           && other.knows(column.slot)
           && !Values.areSame(
-              current(column.slot, one.get(column.slot)),
-              current(column.slot, other.get(column.slot)))) {
+              first(column.slot, current(column.slot, one.get(column.slot))),
+              first(column.slot, current(column.slot, other.get(column.slot))))) {
         return column;
       }
     }

@@ -53,9 +53,11 @@ public final class Values {
 
   /** The reverse. */
   static String row(List<@Nullable String> fields) {
-    return fields.stream()
-        .map(it -> it == null ? "" : '"' + it.replace("\\", "\\\\").replace("\"", "\"\"") + '"')
-        .collect(joining(",", "(", ")"));
+    return fields.stream().map(Values::field).collect(joining(",", "(", ")"));
+  }
+
+  static String field(@Nullable String value) {
+    return value == null ? "" : '"' + value.replace("\\", "\\\\").replace("\"", "\"\"") + '"';
   }
 
   static String abridged(String digest) {

@@ -142,7 +142,7 @@ final class Constraints {
         "select pg_catalog.concat(v.*) from %s where %s"
             .formatted(table.values(columns), fault.apply(columns));
     List<String> faults =
-        rows.isEmpty() ? List.of() : table.texts(query, LiveTable.arrays(columns, rows));
+        rows.isEmpty() ? List.of() : table.texts(query, table.arrays(columns, rows));
     if (!faults.isEmpty()) {
       throw new Conflict(
           "%s: (%s) = %.200s".formatted(reason, String.join(", ", names), faults.getFirst()));

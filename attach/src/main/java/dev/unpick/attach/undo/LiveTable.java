@@ -326,9 +326,9 @@ final class LiveTable {
             names("", columns));
   }
 
-  static Object[] arrays(List<Layout.Column> columns, Collection<Image> rows) {
+  Object[] arrays(List<Layout.Column> columns, Collection<Image> rows) {
     return columns.stream()
-        .map(column -> rows.stream().map(row -> row.get(column.slot())).toList())
+        .map(column -> rows.stream().map(row -> layout.current(column.slot(), row.get(column.slot()))).toList())
         .toArray();
   }
 }

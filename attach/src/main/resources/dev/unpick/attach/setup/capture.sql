@@ -115,7 +115,9 @@ begin
     into same_key, olds, news, slots
     from pg_attribute,
       format('concat(($1).%1$I) = concat(($2).%1$I) collate "C"', attname) same,
-      format('%L and stays and length(concat(($1).%I)) > 1024 and %s', attnum <> all (keys), attname, same) long,
+      format('%L and stays and length(concat(($1).%I)) > 1024 and %s', 
+        -- The digest of an enum's value would change with its name.
+        attnum <> all (keys) and (atttypid < 16384 or unpick.form_of(atttypid) = '{}'), attname, same) long,
       concat('case when num_nulls((%1$s).%2$I) = 1 then null when %3$s',
         ' then ''sha256:'' || encode(sha256(convert_to(unpick.legible(concat((%1$s).%2$I) collate "C"), ''UTF8'')), ''hex'')',
         ' else concat((%1$s).%2$I) end') cell

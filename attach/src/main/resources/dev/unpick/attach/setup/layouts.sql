@@ -25,6 +25,31 @@ begin
   end if;
 end $$;
 
+-- Where a type has enums, with their labels. Those in a range are opaque: no renaming is followed there.
+create or replace function unpick.form_of(type oid) returns jsonb language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+declare
+  t pg_type := (select pg_type from pg_type where oid = type and typnamespace <> 'pg_catalog'::regnamespace);
+  form jsonb;
+begin
+  form := case
+    when t.typtype = 'e' then jsonb_build_object('labels', array(select enumlabel from pg_enum where enumtypid = type order by enumsortorder))
+    when t.typtype = 'd' then unpick.form_of(t.typbasetype)
+    when t.typtype = 'c' then jsonb_build_object('fields', array(
+      select unpick.form_of(atttypid) from pg_attribute where attrelid = t.typrelid and attnum > 0 and not attisdropped order by attnum))
+    when t.typtype in ('r', 'm') then (
+      select jsonb_build_object('opaque', true, 'labels', jsonb_path_query_array(unpick.form_of(rngsubtype), 'strict $.**.labels[*]'))
+      from pg_range where type in (rngtypid, rngmultitypid))
+    when t.typelem <> 0 then jsonb_build_object('element', unpick.form_of(t.typelem)) end;
+  return case when jsonb_path_exists(form, 'strict $.**.labels[*]') then form else '{}' end;
+end $$;
+
+-- The enums within a column of a layout, in order. Release 0.6.0 had one list of all their labels.
+create or replace function unpick.enums_in(described jsonb) returns table (labels jsonb, opaque boolean, place bigint)
+language sql stable set search_path = pg_catalog, pg_temp as $$
+  select it -> 'labels', it ? 'opaque', n
+  from jsonb_path_query(coalesce(described -> 'form', described), 'strict $.** ? (exists (@.labels))') with ordinality found (it, n)
+$$;
+
 create or replace function unpick.name_of(rel oid) returns text language sql stable set search_path = pg_catalog, pg_temp as $$
   select case nspname when 'public' then '' else nspname || '.' end || relname
   from pg_class c join pg_namespace n on n.oid = relnamespace where c.oid = rel
@@ -59,6 +84,7 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
               from within join pg_type w on w.oid = type)
           select jsonb_strip_nulls(jsonb_build_object(
             'labels', (select jsonb_agg(enumlabel order by enumsortorder, enumlabel) from pg_enum where enumtypid in (table within)),
+            'form', nullif(unpick.form_of(atttypid), '{}'),
             'attributes', (select jsonb_agg(a.attnum order by a.attnum) from within join pg_type w on w.oid = type
               join pg_attribute a on a.attrelid = w.typrelid and a.attnum > 0 and not a.attisdropped)))) end
       from pg_attribute join pg_type t on t.oid = atttypid,
@@ -121,14 +147,16 @@ returns boolean language sql stable set search_path = pg_catalog, pg_temp as $$
       select from jsonb_array_elements(earlier.body -> 'columns') a join jsonb_array_elements(described -> 'columns') b on a -> 'slot' = b -> 'slot',
         lateral (select described -> 'key' = '[]' or described -> 'key' @> (b -> 'slot')) k (names_rows)
       where not unpick.keeps_values(a, b, names_rows, rewritten, earlier.oid <> earlier.rel)
-        or not b -> 'labels' @> (a -> 'labels') and (names_rows
-          or jsonb_array_length(a -> 'labels') <> jsonb_array_length(b -> 'labels')
-          or (select typtype from pg_type where oid = (b ->> 'type')::oid) <> 'e')
-        -- A renamed value is followed, for as long as no label has meant two.
-        or exists (
-          select from jsonb_array_elements(b -> 'labels') label, unpick.layouts l, jsonb_array_elements(l.body -> 'columns') c
-          where not a -> 'labels' @> label and (l.rel, l.generation, c -> 'slot') = (earlier.rel, earlier.generation, b -> 'slot')
-            and c -> 'labels' @> label))
+        or a -> 'labels' <> b -> 'labels' and (select count(*) from unpick.enums_in(a)) <> (select count(*) from unpick.enums_in(b))
+        or (a ? 'form' or a -> 'labels' <> b -> 'labels') and exists (
+          select from unpick.enums_in(a) was join unpick.enums_in(b) now using (place)
+          where not now.labels @> was.labels and (now.opaque or jsonb_array_length(was.labels) <> jsonb_array_length(now.labels)
+              or not a ? 'form' and not b -> 'form' ? 'labels')
+            -- A renamed value is followed, for as long as no label has meant two.
+            or exists (
+              select from jsonb_array_elements(now.labels) label, unpick.layouts l, jsonb_array_elements(l.body -> 'columns') c, unpick.enums_in(c) once
+              where not was.labels @> label and (l.rel, l.generation, c -> 'slot') = (earlier.rel, earlier.generation, b -> 'slot')
+                and once.place = now.place and once.labels @> label)))
 $$;
 
 -- By slot, what every row holds in each column that has just been added without a rewrite.

@@ -18,9 +18,9 @@ class IntentTest {
               "items",
               List.of("items"),
               List.of(
-                  new Layout.Column(0, "id", false, 0, 0, null, null, null),
-                  new Layout.Column(1, "n", false, 0, 0, null, null, null),
-                  new Layout.Column(2, "Note", false, 0, null, null, null, null)),
+                  new Layout.Column(0, "id", false, 0, 0, null, null, null, null),
+                  new Layout.Column(1, "n", false, 0, 0, null, null, null, null),
+                  new Layout.Column(2, "Note", false, 0, null, null, null, null, null)),
               List.of(0),
               List.of(),
               false,

@@ -1,5 +1,6 @@
 package dev.unpick.cli.attach;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.attach.setup.Installation;
@@ -87,6 +88,87 @@ class MigrationsTest extends OnPostgres {
     shop.as("clerk", "update items set s = 'stale' where id = 1");
     shop.settle();
     assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          state[] | '[0:2]={new,NULL,old}'                                   | '{{old},{new}}'
+          state[] | array_fill('new'::state, '{2000}')                       | '{old}'
+          pair    | row('new', 'new', 'new', '{new,old}')                    | row('old', '', null, '{}')
+          pair[]  | array[row('new', 'a "b", (c)', 'new', '{new}')::pair, null] | '{}'
+          """)
+  void alsoWithinAnotherType(String type, String right, String wrong) throws Exception {
+    attach(
+        """
+        create type state as enum ('new', 'old'); create type other as enum ('new');
+        create type pair as (s state, t text, o other, many state[]);
+        create table t (id int primary key, note text, v %1$s); insert into t values (1, '', %2$s), (2, '', %2$s);
+        create unlogged table judge as select * from t
+        """
+            .formatted(type, right));
+    shop.as("bot", "update t set v = " + wrong + " where id = 1", "delete from t where id = 2");
+    for (String names : List.of("'new' to 'null'", "'old' to 'a b'", "'null' to '{\"\\,'")) {
+      shop.admin.script("alter type state rename value " + names);
+      shop.as("clerk", "insert into t select max(id) + 2, '', (select v from judge limit 1) from t");
+      shop.as("clerk", "update t set note = note || 'x' where id > 2");
+    }
+    assertThat(shop.faults()).isEmpty();
+    shop.revoke("bot");
+
+    assertThat(shop.admin.texts("select j::text from t j where id < 3 order by 1"))
+        .isEqualTo(shop.rows("judge"));
+    assertThat(shop.asked("wrong-row")).isEmpty();
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void andInAKey_andInATableWithNone() throws Exception {
+    attach(
+        """
+        create type state as enum ('new', 'old'); create table t (s state primary key, n int);
+        create table log (s state references t); insert into t values ('new', 1), ('old', 2)
+        """);
+    shop.as("bot", "update t set n = 9 where s = 'new'; delete from t where s = 'old'");
+    shop.as("bot", "insert into log values ('new')");
+    shop.admin.script(
+        "alter type state rename value 'new' to 'raw'; alter type state rename value 'old' to 'stale'");
+    shop.as("clerk", "update t set n = n + 1 where s = 'raw'");
+    shop.revoke("bot");
+
+    assertThat(shop.rows("t")).containsExactly("(raw,2)", "(stale,2)");
+    assertThat(shop.rows("log")).isEmpty();
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void andWorkThatRefersToSuchAKeyIsAsked() throws Exception {
+    attach(
+        """
+        create type state as enum ('new'); create table t (s state primary key, n int);
+        create table lines (id int primary key, s state references t); insert into t values ('new', 1)
+        """);
+    shop.as("bot", "update t set n = 9");
+    shop.admin.script("alter type state rename value 'new' to 'raw'");
+    shop.as("clerk", "insert into lines values (1, 'raw')");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void butNotInARange() throws Exception {
+    attach(
+        """
+        create type state as enum ('a', 'b'); create type span as range (subtype = state);
+        create table t (id int primary key, v span); insert into t values (1, '[a,b]')
+        """);
+    shop.as("bot", "update t set v = null");
+    shop.admin.script("alter type state rename value 'a' to 'x'");
+    shop.revoke("bot");
+    assertThat(shop.refusals()).singleElement().asString().contains("converted");
   }
 
   @Test
