@@ -154,7 +154,10 @@ public final class Verifier {
       repairedSince += commit.isUndo() && differences.remove(row) != null ? 1 : 0;
       Left earlier =
           latest.put(
-              row, new Left(edit.layout(), edit.after() == null ? null : edit.layout().first(edit.after()).abridged()));
+              row,
+              new Left(
+                  edit.layout(),
+                  edit.after() == null ? null : edit.layout().first(edit.after()).abridged()));
       if (!edit.layout().hasKey()) {
         copies.put(row, Math.max(0, copies.getOrDefault(row, 0) + (edit.after() == null ? -1 : 1)));
       } else if (earlier != null && !edit.layout().agree(earlier.after(), edit.before())) {

@@ -328,7 +328,11 @@ final class LiveTable {
 
   Object[] arrays(List<Layout.Column> columns, Collection<Image> rows) {
     return columns.stream()
-        .map(column -> rows.stream().map(row -> layout.current(column.slot(), row.get(column.slot()))).toList())
+        .map(
+            column ->
+                rows.stream()
+                    .map(row -> layout.current(column.slot(), row.get(column.slot())))
+                    .toList())
         .toArray();
   }
 }

@@ -1,6 +1,5 @@
 package dev.unpick.cli.attach;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.attach.setup.Installation;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The recorded layouts follow what happens to the types of their columns. */
@@ -113,7 +113,8 @@ class MigrationsTest extends OnPostgres {
     shop.as("bot", "update t set v = " + wrong + " where id = 1", "delete from t where id = 2");
     for (String names : List.of("'new' to 'null'", "'old' to 'a b'", "'null' to '{\"\\,'")) {
       shop.admin.script("alter type state rename value " + names);
-      shop.as("clerk", "insert into t select max(id) + 2, '', (select v from judge limit 1) from t");
+      shop.as(
+          "clerk", "insert into t select max(id) + 2, '', (select v from judge limit 1) from t");
       shop.as("clerk", "update t set note = note || 'x' where id > 2");
     }
     assertThat(shop.faults()).isEmpty();
@@ -135,7 +136,8 @@ class MigrationsTest extends OnPostgres {
     shop.as("bot", "update t set n = 9 where s = 'new'; delete from t where s = 'old'");
     shop.as("bot", "insert into log values ('new')");
     shop.admin.script(
-        "alter type state rename value 'new' to 'raw'; alter type state rename value 'old' to 'stale'");
+        "alter type state rename value 'new' to 'raw'; alter type state rename value 'old' to"
+            + " 'stale'");
     shop.as("clerk", "update t set n = n + 1 where s = 'raw'");
     shop.revoke("bot");
 

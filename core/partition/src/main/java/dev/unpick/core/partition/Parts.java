@@ -1,7 +1,6 @@
 package dev.unpick.core.partition;
 
 import dev.unpick.core.Settings;
-import dev.unpick.core.attach.RuleCells;
 import dev.unpick.core.exec.Code;
 import dev.unpick.core.exec.Executor;
 import dev.unpick.core.history.CounterMarks;

@@ -1,4 +1,4 @@
-package dev.unpick.core.attach;
+package dev.unpick.core.partition;
 
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -38,7 +38,7 @@ public final class RuleCells {
             Spaces.ATTACHED, Tables.Attached.RULE_CELLS, (Long id) -> Keys.of(id), Codec.NUMBERS);
   }
 
-  void add(Rule rule) {
+  public void add(Rule rule) {
     add(rule.own(), List.of(rule.column()));
     for (Rule.Table table : rule.tables()) {
       add(table, table.columns());
