@@ -37,6 +37,16 @@ A first version refused all of them: it looked for "SQL function" among the call
 
 The engine holds a number in units of its column's scale. Where the scale grows, the adapter goes on reporting in the first one, with more places only where a value needs them.
 
+## Renamed values of an enum
+
+The journal keeps each row's text as it was written. A layout says where its types have enums (`unpick.form_of`), and `Renames` spells a value with its first names to compare or name it, and with the last to write it.
+That covers keys, arrays and composite types. Such a column gets no digest in the trigger, since a digest cannot be spelled anew.
+
+| Still a conversion | Why |
+|---|---|
+| A value takes another's former name | A name would mean two values, so each image would have to be translated as it is read, at a dozen places. It was sketched and not built |
+| A range has the enum | Its text would need a third parser |
+
 ## New columns (N3105)
 
 A column that is added without a rewrite gives every row one value, which the catalogue has only until the next rewrite. The layout now keeps it, and a deleted row comes back with it. A later backfill misses that row, as any update does.

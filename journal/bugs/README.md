@@ -429,6 +429,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N73: The mirror kept rows that a repair had removed](N73-mirror-keeps-removed-rows.md)
 - [A crash of PostgreSQL took back the start of a mirror's copy](mirror-loses-its-start-in-a-crash.md)
 - [`why` on one bill of a bulk insert led to another order](why-follows-another-row.md)
+- [An undo wrote an enum's other value, if its transaction was open while a name passed on](open-writer-and-a-reused-label.md)
 - [N74: A mirror that started during a deployment kept a revoked value](N74-mirror-keeps-revoked-column.md)
 - [N77: A running mirror missed new services and dropped tables](N77-mirror-misses-new-and-dropped-tables.md)
 - [N78: One row or name that PostgreSQL refused stopped the mirror](N78-refused-row-stops-the-mirror.md)

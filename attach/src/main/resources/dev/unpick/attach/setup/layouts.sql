@@ -205,6 +205,11 @@ begin
     return;
   end if;
   ends := cause = 'conversion' or unpick.ends_generation(earlier, described, cause = 'rewrite');
+  -- ALTER TYPE locks no table. An open writer's entries would be read by labels that mean something else by then.
+  if ends and cause = 'migration' and jsonb_path_query_array(earlier.body, '$.columns.form') <> jsonb_path_query_array(described, '$.columns.form')
+      and (select pg_has_role(relowner, 'usage') from pg_class where oid = target) then
+    execute format('lock table only %s in share mode', target);
+  end if;
   -- Ids follow the time, so that no later installation repeats one.
   loop
     select greatest(extract(epoch from clock_timestamp()) * 1e6, max(id) + 1) into next_id from unpick.layouts;

@@ -6,6 +6,7 @@ import dev.unpick.attach.setup.Installation;
 import dev.unpick.postgres.Sql;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -182,6 +183,31 @@ class MigrationsTest extends OnPostgres {
     shop.as("bot", "update items set s = 'c'");
     shop.admin.script(
         "alter type state rename value 'a' to 'x'; alter type state rename value 'b' to 'a'");
+    shop.revoke("bot");
+    assertThat(shop.admin.texts("select s from items")).containsOnly("c");
+    assertThat(shop.refusals()).hasSize(1);
+  }
+
+  @Test
+  void norIfItsTransactionWasOpenMeanwhile() throws Exception {
+    attach(
+        ITEMS
+            + "create type state as enum ('a', 'b', 'c'); alter table items add s state default"
+            + " 'a'");
+    shop.as("bot", "begin", "update items set s = 'c'");
+    Sql migration = shop.connect("test");
+    String renames =
+        "alter type state rename value 'a' to 'x'; alter type state rename value 'b' to 'a'";
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<Integer> done = threads.submit(() -> migration.run(renames));
+      while (!done.isDone()
+          && shop.admin.number("select count(*) from pg_locks where not granted") == 0) {
+        Thread.sleep(10);
+      }
+      shop.feed();
+      shop.as("bot", "commit");
+      done.get();
+    }
     shop.revoke("bot");
     assertThat(shop.admin.texts("select s from items")).containsOnly("c");
     assertThat(shop.refusals()).hasSize(1);
