@@ -120,9 +120,12 @@ final class Trial {
    */
   private Judgement byValues(Revision latest) {
     Doubt doubt = latest.doubt();
-    return doubt == null || latest.run().isCancelled() || latest.isExecuted()
-        ? Judgement.of(code(input).run(input, List.of()))
-        : new Judgement(subject.recorded().current(), doubt.cause(), doubt.kept(), false, false);
+    if (doubt == null || latest.run().isCancelled() || latest.isExecuted()) {
+      return Judgement.of(code(input).run(input, List.of()));
+    }
+    var left =
+        new Judgement(subject.recorded().current(), doubt.cause(), doubt.kept(), false, false);
+    return doubt.held() ? left.onHold() : left;
   }
 
   /** A keep holds whether code comes or goes afterwards. */

@@ -124,6 +124,15 @@ final class ForgedHoldsTest {
   }
 
   @Test
+  void aHoldThatAnEarlierReleaseLeftIsNoError() {
+    RepairView holder = holdBehindAWithheldPrice();
+
+    Oracle oracle = Oracle.of(catalog, stores().subList(1, 2), unpick.repairs());
+
+    assertThat(oracle.upgradedAfter(holder.id()).check().examples()).isEmpty();
+  }
+
+  @Test
   void aHoldAtResultsThatNobodyHasApprovedIsWrong() {
     RepairView holder = holdBehindAWithheldPrice();
 
