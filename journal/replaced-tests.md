@@ -396,3 +396,5 @@ The reader changed two checks itself:
 Another has read `OrdersInForce.note` and `StatusesOnlyMoveForward` as of 10772a48. The first now counts a repair that is applied again after its lost stop, which it used to ignore: stricter. The second still lets no line fall or vanish.
 
 The outbox's author has read the change to `CausedChanges`. It follows the manual, and allows one more only where a twin can split the move.
+
+`ReplicaThreadsTest.manyReplicasGetAFixedNumberOfThreads_andLeadersAreSpreadOverThem` tested how replicas were dealt out to threads. They now share a queue. Its successors bound the threads, and demand that a stuck replica holds up no other.

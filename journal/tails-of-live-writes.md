@@ -14,3 +14,23 @@ One pause of 40 ms raised a mean that took some thirty entries to fall again, ea
 | Leader | The gap grew with the mean delay of commits | With nothing uncommitted, a leader waits only its usual gap. So slow commits space entries for just as long as they last. A node with many replicas a core, and no cores to spare, yields as before |
 
 The quicker round trips are slow only if all are, which is what a node that is short of cores looks like. So the fleet's small nodes are still sent few, large batches.
+
+## Many partitions
+
+With 1,000 partitions nearly each write has an entry to itself. It then took eight turns on a core, each on cold caches, and the profile was flat. Half of the CPU was the replicas' threads.
+Replicas were dealt out to those for good, so a partition that was being repaired also held up its two dozen neighbours.
+
+Now they share one queue (`RunQueue`). On a busy node turns gather for a beat, a thread is called for each sixteen, and what its short turns send leaves together: packets, the sync, and answers to clients.
+A node with no more replicas than threads still gives each its own, so the night's path is as it was. The coordinator always has its own.
+
+`wide --regions 8 --rate 6000` on eight busy cores. One cluster switched between the settings every six seconds. These are µs of the nodes' CPU for a write, without the compilers.
+
+| Setting | Each stretch | Replicas' threads: µs; turns on a core |
+|---|---|---|
+| The queue, with a wake-up for each turn | 495, 570, 612 | 270; 2.4 |
+| A beat of 2 ms | 511, 610 | 249; 0.6 |
+| And shared packets | 487, 506, 551 | 226; 0.5 |
+| **A beat of 4 ms, and shared packets** | 474, 470, 468 | 204; 0.3 |
+
+That is a sixth. Busy cores gather turns by themselves, so a quiet machine may gain more. The price is up to 4 ms twice for a write, which a node pays only while over half of its cores are in use.
+What is left is each entry's own work: a drain, Raft's bookkeeping on three replicas, and a sync of each replica's own log every few seconds.

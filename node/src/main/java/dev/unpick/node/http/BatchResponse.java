@@ -3,6 +3,7 @@ package dev.unpick.node.http;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.auth.Receipts;
+import dev.unpick.replication.link.Cork;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * some are slow, those that are ready go ahead. Rows and answers wait here for as long as their
  * client does not read, so past the first chunk they count against an allowance.
  */
-final class BatchResponse {
+final class BatchResponse implements Cork.Flushable {
   private static final int CHUNK_BYTES = 256 * 1024;
   private static final int USUAL_CHUNK_BYTES = 512;
   private static final int USUAL_RESULT_CHARS = 64;
@@ -161,8 +162,9 @@ final class BatchResponse {
   /**
    * Sends the results that are ready, or drops them if the client has gone. Any thread may call it.
    */
-  void flush() {
-    if (!ready.isEmpty() && writeIsDue.compareAndSet(false, true)) {
+  @Override
+  public void flush() {
+    if (!ready.isEmpty() && !Cork.holds(this) && writeIsDue.compareAndSet(false, true)) {
       context.runOnContext(
           _ -> {
             writeIsDue.set(false);

@@ -13,6 +13,7 @@ final class NodeLoad {
   private static final double ROOMY_SHARE = 0.35;
 
   private static final double BUSY_SHARE = 0.5;
+  private static final long BEAT_NANOS = 4_000_000;
   private static final double STEP = 1.5;
   private static final long CORE_GAP_NANOS = 2_500_000;
   private static final long CORE_TICK_NANOS = 500_000;
@@ -70,6 +71,11 @@ final class NodeLoad {
   /** Between one group's entries, while its commits are prompt. */
   long gapNanos() {
     return gapNanos;
+  }
+
+  /** For how long the turns of replicas that share threads may gather. */
+  long beatNanos() {
+    return gapNanos < BatchTimer.CROWDED_GAP_NANOS ? 0 : BEAT_NANOS;
   }
 
   /** The same, for a group or a node with no time to spare. */

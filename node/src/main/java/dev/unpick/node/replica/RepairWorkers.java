@@ -45,7 +45,7 @@ final class RepairWorkers implements AutoCloseable {
   /** One thread. Another takes its place while it is stuck. */
   private final class Worker {
     final Thread thread = Fuel.thread("repair-" + workers.size(), this::run);
-    final StallDetector stall = new StallDetector(thread, PATIENCE_LOOKS);
+    final StallDetector stall = new StallDetector(() -> thread, PATIENCE_LOOKS);
     final Condition added = lock.newCondition();
     volatile int group;
     volatile HeapRoom.@Nullable Share owner;

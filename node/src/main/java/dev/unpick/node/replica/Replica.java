@@ -51,7 +51,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private final ReplicaRecovery recovery;
 
   private final CountDownLatch ended = new CountDownLatch(1);
-  private final ReplicaThreads.Slot slot;
+  private final Slot slot;
   private final Inbox inbox;
   private final StallDetector stall;
 
@@ -71,12 +71,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private volatile boolean hasLost;
   private volatile List<String> others = List.of();
 
-  Replica(
-      int group,
-      Services services,
-      Supplier<Locator> locator,
-      ForkSearch forks,
-      ReplicaThreads.Slot slot) {
+  Replica(int group, Services services, Supplier<Locator> locator, ForkSearch forks, Slot slot) {
     this.forks = forks;
     this.slot = slot;
     this.group = group;
@@ -85,7 +80,7 @@ final class Replica implements LocalReplica, Whereabouts {
     this.locator = locator;
     recovery = new ReplicaRecovery(group, services, () -> stopped);
     inbox = new Inbox(services.inboxRooms(), slot::wake);
-    stall = new StallDetector(slot.thread());
+    stall = new StallDetector(slot::thread);
   }
 
   void start() {
@@ -407,7 +402,7 @@ final class Replica implements LocalReplica, Whereabouts {
 
   private void watchForStall() {
     wasStuck = stall.problem() != null;
-    stall.look(slot.rounds());
+    stall.look(slot.turns());
     if (!wasStuck && stall.problem() != null) {
       LOG.error("group-{}: {}. Restart this node", group, stall.problem());
     }
@@ -442,7 +437,7 @@ final class Replica implements LocalReplica, Whereabouts {
     running = replica;
     recovery.opened();
     var _ =
-        slot.start(() -> stopped || superseded || reopening ? ReplicaThreads.DONE : replica.turn())
+        slot.start(() -> stopped || superseded || reopening ? Slot.DONE : replica.turn())
             .whenComplete((_, error) -> closeSoon(replica, error));
   }
 

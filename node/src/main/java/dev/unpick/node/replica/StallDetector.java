@@ -5,8 +5,10 @@ import dev.unpick.node.services.Fuel;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,7 @@ final class StallDetector {
   /** What a thread was running, and the line that it has not left. */
   record Culprit(CodeInvocation piece, String line) {}
 
-  private final Thread thread;
+  private final Supplier<@Nullable Thread> watched;
   private final int patience;
   private long lastProgress = -1;
   private long cpuNanosAtProgress;
@@ -30,12 +32,13 @@ final class StallDetector {
   private volatile @Nullable String problem;
   private volatile @Nullable Culprit culprit;
 
-  StallDetector(Thread thread) {
-    this(thread, LOOKS);
+  /** It watches whichever thread is at work, if any is. */
+  StallDetector(Supplier<@Nullable Thread> watched) {
+    this(watched, LOOKS);
   }
 
-  StallDetector(Thread thread, int looks) {
-    this.thread = thread;
+  StallDetector(Supplier<@Nullable Thread> watched, int looks) {
+    this.watched = watched;
     patience = looks;
   }
 
@@ -51,37 +54,40 @@ final class StallDetector {
 
   /** About once a second, with how many turns the thread has finished. */
   void look(long turns) {
+    Thread thread = Objects.requireNonNullElse(watched.get(), Thread.currentThread());
     // One turn may run thousands of handlers.
     long progress = turns + Fuel.refillsOf(thread);
     CodeInvocation piece = Fuel.pieceOf(thread);
     StackTraceElement[] stack =
-        progress == lastProgress ? thread.getStackTrace() : new StackTraceElement[0];
+        progress == lastProgress && !thread.equals(Thread.currentThread())
+            ? thread.getStackTrace()
+            : new StackTraceElement[0];
     Optional<StackTraceElement> line =
         Arrays.stream(stack).filter(StallDetector::isServices).findFirst();
     lastProgress = progress;
     looks = line.isPresent() ? looks + 1 : 0;
-    cpuNanosAtProgress = looks == 1 ? cpuNanos() : cpuNanosAtProgress;
+    cpuNanosAtProgress = looks == 1 ? cpuNanos(thread) : cpuNanosAtProgress;
     if (looks < patience) {
       problem = null;
       culprit = null;
       return;
     }
-    if (culprit == null && piece != null && isItsOwnDoing(stack)) {
+    if (culprit == null && piece != null && isItsOwnDoing(thread, stack)) {
       culprit = new Culprit(piece, line.orElseThrow().toString());
     }
     problem = "It is stuck in " + line.orElseThrow();
   }
 
-  private boolean isItsOwnDoing(StackTraceElement[] stack) {
+  private boolean isItsOwnDoing(Thread thread, StackTraceElement[] stack) {
     return Arrays.stream(stack)
             .takeWhile(frame -> !isServices(frame))
             .noneMatch(frame -> NODES_LOADER.equals(frame.getClassLoaderName()))
         && (stack[0].isNativeMethod()
             || thread.getState() != Thread.State.RUNNABLE
-            || cpuNanos() - cpuNanosAtProgress >= BUSY.toNanos());
+            || cpuNanos(thread) - cpuNanosAtProgress >= BUSY.toNanos());
   }
 
-  private long cpuNanos() {
+  private static long cpuNanos(Thread thread) {
     return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
   }
 

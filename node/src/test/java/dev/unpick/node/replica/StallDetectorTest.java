@@ -37,7 +37,7 @@ class StallDetectorTest {
           }
         };
     Thread thread = Fuel.thread("replica", turn);
-    var stall = new StallDetector(thread);
+    var stall = new StallDetector(() -> thread);
     thread.start();
 
     for (int action = 0; action < 9; action++) {
