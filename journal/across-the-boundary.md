@@ -64,6 +64,15 @@ The number of decisions has not fallen, and that is on purpose. A night of any s
 | Keep `+explained` unasked | An order also has a quantity and a customer, which may follow from the wrong price. And an agreed total can equal the sum by chance. The refunds would leave on a guess |
 | Keep `+beside` unasked | No rule says that a column is independent. It would need a new declaration, whose mistakes nothing could check |
 
+Could a rule settle any by proof? None, since the record has no reads. In each group two applications leave the same bytes, and need opposite answers:
+
+| Group | One needs `keep` | The other does not |
+|---|---|---|
+| `+explained` | It inserts a bill for the order's total | It inserts that bill only for totals over 200, and the right total is 100 |
+| `+beside` | It notes "Fragile" on a line | It notes that on lines of over 200 |
+
+Nor does the SQL help, since an earlier `SELECT` may have chosen the statement. Only a plain add by key goes unasked, and that is a judgement too: `unseen-readers` covers it.
+
 ## Verifying
 
 `verify` left attached transactions out. Without that exemption the oracle lacked two rules: a transaction's question is its handler's answer, and a transaction that is recorded after a revocation need not have been made after it.
@@ -95,9 +104,9 @@ The aim was 90,000 lines in 60 s, and that is missed. The larger run shared its 
 A database is one partition key, each changed transaction adds a step, and the six groups were kept one after another.
 With rules, placing and billing orders ran at 0.66 of the rate of a plain database, as the median of three noisy rounds with the nodes on the same cores. The aim was 0.70.
 
-### The bound
+### The search
 
-Both aims are still missed. The real orders give at most 67,571 wrong lines, so larger runs repeat them under new numbers.
+Both aims were missed at first. The real orders give at most 67,571 wrong lines, so larger runs repeat them under new numbers.
 
 | Orders, and wrong lines | Machine | Rows right, all settled |
 |---|---|---|
@@ -110,8 +119,40 @@ The guess was the adapter's undos. The profile has the database's one partition 
 An order refers to its items, whose stock every order changes, so nearly all of the night hangs on any decision. The search decoded an order again for each item that led to it. It now skips an action that it has visited, and weighs each once.
 That took its samples from 1,886 to 936, and the leader's CPU time from 93 s to 67 s. On the quiet machine it gained nothing that shows at 2,000 orders. The measured form also skipped decisions that had been visited, which was not kept.
 
-The search is still half of that thread, and runs again after each group that is kept. Next would be to follow only the reads that can change a call, which in a database are the rules' sources.
-The adapter also reads the journal and all rulings from the first undone transaction on, in each round. That was 40% of its undo thread, and grows with the square of a repair.
+The search was still half of that thread, and ran again after each group that was kept. But a transaction's writes and calls depend only on what its rules read. Any other changed value only raises a question, as a changed citation does, and those were never followed.
+So a search in a database now follows only the cells that some recorded rule has read or written (`RuleCells`). That also frees money sooner: a decision about one order no longer holds the refunds of all that share an item's stock.
+
+An answer can write more than its transaction did: `{"as": "rows"}` brings back the cells that it only saw. So from an open decision the search also follows the rule cells of each row that it could restore.
+The first form took every written row for such a one, to save decoding the input. A test showed that an add to an item's stock then led to its price, and so to every later order again.
+`NightTest.noAnswerToAnOpenDecisionChangesABillThatHasBeenRefunded` answers at random. It passed 12 seeds, and failed four of them with `search-forgets-restored-rows`, of which two are kept.
+
+The adapter read the history of every row of a transaction, though a step of derived values changes few, and the others include the busiest. It now reads only those, and parses a ruling only when it meets one of them.
+
+| On 8 crowded cores, under a profiler, one run each, with PostgreSQL 18 | Published | Rows right | All settled | Samples in the search | In the adapter's reading |
+|---|---|---|---|---|---|
+| 4,000 orders, before | 5.4 s | 17.5 s | 33.6 s | 605 | 103 |
+| With both changes, in the first form | 6.4 s | 15.0 s | 21.2 s | 118 | 33 |
+| 12,000 orders and 91,330 wrong lines, as kept | 14.5 s | 36.4 s | 49.1 s | 141 | 99 |
+
+The two changes were not timed apart, but their samples are on different threads. The first row's machine was also quicker than the one of the table above, so compare no times across the two tables.
+The 49 s are now spread out, and the stages still run in turn:
+
+| Stage | Seconds | What it is |
+|---|---|---|
+| Drafting and publishing | 14.5 | One key, so one job at a time |
+| Handing out steps | 4 | The partition decodes each undone transaction, to note its wrong values |
+| Undoing | 14 | One connection, whose own changes are recorded and packed |
+| Recording the last undos | 4 | About a dozen look-ups for each row |
+| Listing and keeping 13,798 decisions | 13 | A keep replays its transactions. Finding their parts decoded them twice more, which has since gone |
+
+None of this has been timed on a quiet machine. This is the run to make, against 19ae21684, with the Online Retail data set twice over. It takes about five minutes, and the keys are `repair_s` and `throughput_share`.
+
+```sh
+(zcat online-retail.csv.gz; zcat online-retail.csv.gz | sed '1d; s/^/9/') > orders.csv
+./unpick lab bench boundary --orders 12000 --orders-from orders.csv --json
+```
+
+### The trigger
 
 Placing and billing orders ran at 0.56 to 0.70 of a plain database's rate on the quiet machine, in six runs with a median of 0.61. The rules are not the cause. This is the server process's CPU time for an order of 20 lines and its bill, which write 43 rows.
 Each figure is the mean of three rounds of 250, with the databases taking turns order by order, on PostgreSQL 15.
@@ -126,7 +167,31 @@ Each figure is the mean of three rounds of 250, with the databases taking turns 
 | The recording, with its values put into variables first | 7.2 |
 | The recording, without asking for the call stack | 7.1 |
 
-0.70 needs 6.6 ms. Neither small change comes near, since the images and their insert alone take 36 microseconds a row. A trigger in C, which hosted databases refuse, or the write-ahead log in place of triggers would avoid that. Neither was tried.
+0.70 needs 6.6 ms, and neither small change comes near. A profile of the server showed why values in variables gained nothing: the executor sets an insert up anew for each row, and that goes by the table's 18 columns.
+These are shares of a plain database's CPU time for the same order, on PostgreSQL 18 and a busy machine, in two runs of 800 orders. The databases took turns in a shuffled order, since in a fixed one an empty trigger had seemed quicker than none.
+
+| The trigger inserts | Share |
+|---|---|
+| 18 columns, as before | 0.66, 0.66 |
+| The same, after fewer checks | 0.66, 0.67 |
+| Five columns, with the small fields in one composite value | 0.68, 0.69 |
+| The same, with no index | 0.72, 0.71 |
+| **The xid and one composite value** | 0.71, 0.71 |
+| The xid and one text | 0.69, 0.70 |
+| Nothing, after the checks | 0.82, 0.83 |
+| Nothing at all, but for the witness | 0.85, 0.91 |
+
+Those forms were stripped of rare cases. The whole trigger, with somebody revoked, went from 0.63 and 0.63 to 0.66 and 0.69. Large entries, marks and earlier releases' writers still use the wide table, and a view joins the two.
+The check of revoked names now comes before the insert, so a revocation waits for the locks on the application's tables, and not on the inbox.
+
+| Rejected | Why |
+|---|---|
+| No index | A long snapshot, as of a dump, keeps dead entries, and every drain would pass them all |
+| Gather a transaction's rows in a setting, and insert them at its commit | The agent could clear that setting |
+| A trigger for each statement | This application writes a row in each |
+
+The benchmark's own `throughput_share` was 0.59 afterwards, in one run with the nodes, the adapter and other work on the same eight cores.
+What is left is spread over the interpreter, so about 0.70 of the CPU time is the bound for PL/pgSQL here. A trigger in C, which hosted databases refuse, or the write-ahead log in place of triggers would pass it. Neither was tried.
 
 ### Competing writers
 

@@ -14,6 +14,8 @@ import dev.unpick.lab.attach.ShopSql;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.postgres.Sql;
 import dev.unpick.testkit.Group;
 import dev.unpick.verify.ClusterCopy;
@@ -22,9 +24,11 @@ import dev.unpick.verify.Verification;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -131,6 +135,51 @@ class NightTest extends WithRules {
       }
     }
     assertRight(Night.AGENT, "clerk-3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {7, 8})
+  void noAnswerToAnOpenDecisionChangesABillThatHasBeenRefunded(long seed) throws Exception {
+    var night =
+        new Night(
+            Night.someOrders(ORDERS, seed).stream()
+                .map(it -> new ShopSql.Order(it.id(), it.id(), it.lines()))
+                .toList(),
+            seed);
+    open(ShopSql.SCHEMA + String.join("", night.before()), ShopSql.RULES);
+    night.play(this::serve);
+    shop.settle();
+    Map<String, Long> charged = paid();
+    shop.revoke(Night.AGENT);
+    var random = new Random(seed);
+    var asked = new ArrayList<>(shop.asked("wrong-row").stream().map(Decision::id).toList());
+    Collections.shuffle(asked, random);
+    List<String> open = asked.subList(0, asked.size() / 5);
+    var _ =
+        shop.inspect()
+            .decide(DecisionOrder.of("keep", "test", asked.subList(open.size(), asked.size())));
+    shop.settle();
+    shop.unpick.settle();
+    Map<String, Long> refunded = paid();
+    refunded.entrySet().removeAll(charged.entrySet());
+    assertThat(refunded).isNotEmpty();
+
+    for (String id : open) {
+      for (Decision decision : shop.asked("wrong-row")) {
+        if (decision.id().equals(id)) {
+          String as = List.of("", "rows", "rules", "adds").get(random.nextInt(4));
+          shop.decide(
+              as.isEmpty() ? "undo" : "replace",
+              decision,
+              as.isEmpty() ? "" : "{\"as\": \"%s\"}".formatted(as));
+        }
+      }
+      refunded.forEach(
+          (order, pence) ->
+              assertThat(shop.unpick.get(Billing.TOTAL, order + "/" + order))
+                  .as(order)
+                  .isEqualTo(pence));
+    }
   }
 
   @Test
