@@ -33,6 +33,7 @@ public final class Upgrade {
 
   /** Adds the next step to the open batch. A format's last step raises the store's format. */
   public static void stage(int group, Catalog catalog, Staging staging) {
+    ValueFormat.noteStep(staging);
     Format format =
         Format.EARLIER.get(Math.toIntExact(ValueFormat.of(staging.store()) - ValueFormat.FIRST));
     if (!format.first().convertSome(group, staging)) {
