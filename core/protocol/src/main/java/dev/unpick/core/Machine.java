@@ -87,6 +87,11 @@ public interface Machine {
     return false;
   }
 
+  /** Whether writes are refused, in other partitions too, until this one's repair work is done. */
+  default boolean holdsUpASeal() {
+    return false;
+  }
+
   /** Whether this leader was started with another release than the one that its group runs. */
   default boolean awaitsActivation() {
     return false;

@@ -36,6 +36,9 @@ final class MachineDriver {
 
   private static final long MAX_FEED_NANOS = 100_000_000;
 
+  /** With the usual share of a quarter, a sealed repair gets half of the thread. */
+  private static final int SEALED_HASTE = 3;
+
   /**
    * Messages get turns inside a large request. Otherwise the answers to its look-ups would queue
    * until it had timed out, and its retries would keep them and all repairs waiting.
@@ -230,9 +233,13 @@ final class MachineDriver {
     tickets.giveUpAll(reason);
   }
 
-  /** How the thread's time is divided while requests and a repair both want all of it. */
+  /**
+   * How the thread's time is divided while requests and a repair both want all of it. A new
+   * leader's backlog can last for seconds, and a seal must not last as long.
+   */
   private double feedingPerWork() {
-    return (1 - budget.share()) / budget.share();
+    int haste = hasBacklog && machine.holdsUpASeal() ? SEALED_HASTE : 1;
+    return (1 - budget.share()) / budget.share() / haste;
   }
 
   /** One slice, and more for as long as they are owed. */

@@ -394,6 +394,11 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
   }
 
   @Override
+  public boolean holdsUpASeal() {
+    return repairs.isSealed();
+  }
+
+  @Override
   public boolean isDrainDue() {
     return outbox.isPumpDue();
   }

@@ -255,6 +255,10 @@ public final class Repairs {
     return open.values().stream().anyMatch(each -> each.isApplying() && each.isActive());
   }
 
+  public boolean isSealed() {
+    return open.values().stream().anyMatch(each -> each.fence().seal().holds());
+  }
+
   /** Whether nothing that the coordinator could answer to a report would let work here go on. */
   public boolean hasBacklog() {
     return !open.isEmpty() && open.values().stream().allMatch(RepairAttempt::hasBacklog);

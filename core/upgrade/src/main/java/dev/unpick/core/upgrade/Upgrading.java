@@ -114,6 +114,11 @@ final class Upgrading implements Machine {
   }
 
   @Override
+  public boolean holdsUpASeal() {
+    return machine != null && machine.holdsUpASeal();
+  }
+
+  @Override
   public boolean isDrainDue() {
     return machine != null && machine.isDrainDue();
   }
