@@ -1,5 +1,7 @@
 package dev.unpick.storage;
 
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.util.Native;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
@@ -65,6 +67,15 @@ public final class RocksLibrary {
       }
     } catch (IOException | LinkageError _) {
       // Another folder may do.
+    }
+  }
+
+  /** Links zstd's functions, which a new leader's first read of old history would wait for. */
+  public static void prepareCompression() {
+    load();
+    try (var compressor = new ZstdCompressCtx();
+        var decompressor = new ZstdDecompressCtx()) {
+      var _ = decompressor.decompress(compressor.compress(new byte[1]), 1);
     }
   }
 

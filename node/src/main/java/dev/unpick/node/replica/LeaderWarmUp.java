@@ -14,6 +14,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.node.transport.Router;
+import dev.unpick.storage.RocksLibrary;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -53,13 +54,14 @@ final class LeaderWarmUp {
   static void loadClasses(Services services, Set<Integer> groups) {
     long now = services.clock().micros();
     try {
-      Router.warmUp();
+      RocksLibrary.prepareCompression();
       for (int group : groups.stream().limit(2).toList()) {
         Machine machine = services.openMachine(group, new MemoryStore(), 1, now, Workers.INLINE);
         machine.tick(now);
         machine.work(now);
         machine.drain(now);
       }
+      Router.warmUp();
     } catch (RuntimeException e) {
       LOG.warn("The machines could not be warmed up", e);
     }

@@ -22,6 +22,17 @@ record Locator(Set<String> nodes, Placement placement, Foundings foundings) {
         foundings.hasRun(group));
   }
 
+  /**
+   * Those whom this node's own replica has to ask. A neighbour with no replica could only say that
+   * the group has run, and a host can have a hundred of those.
+   */
+  List<String> othersToAsk(int group) {
+    boolean knows = foundings.hasSeen(group);
+    return locate(group).others().stream()
+        .filter(node -> !knows || mayHaveReplica(node, group))
+        .toList();
+  }
+
   /** Whether the node is of this machine and its process exists, if only frozen or cut off. */
   boolean runsHere(String node) {
     Path data = placement.neighbours().get(node);
@@ -30,8 +41,11 @@ record Locator(Set<String> nodes, Placement placement, Foundings foundings) {
 
   private boolean mayHold(String node, int group) {
     Path data = placement.neighbours().get(node);
-    return data == null
-        || !Files.notExists(GroupsConfig.replicaFolder(data, group))
-        || Foundings.areNotedIn(data, group);
+    return (data != null && Foundings.areNotedIn(data, group)) || mayHaveReplica(node, group);
+  }
+
+  private boolean mayHaveReplica(String node, int group) {
+    Path data = placement.neighbours().get(node);
+    return data == null || !Files.notExists(GroupsConfig.replicaFolder(data, group));
   }
 }

@@ -289,7 +289,7 @@ final class Replica implements LocalReplica, Whereabouts {
           current.post(() -> checkTables(current));
         }
       } else {
-        others = locator.get().locate(group).others();
+        others = locator.get().othersToAsk(group);
       }
       if (balancer.isRestless(own, placed().getFirst())
           || !placed().contains(own.node())
@@ -424,7 +424,7 @@ final class Replica implements LocalReplica, Whereabouts {
     }
     var replica = new RunningReplica(group, services, inbox, slot::wake);
     try {
-      others = locator.get().locate(group).others();
+      others = locator.get().othersToAsk(group);
       replica.open(this);
       checkTables(replica);
     } catch (IOException | RuntimeException | Error e) {

@@ -73,6 +73,11 @@ final class TopologyController {
       local.layout().nodes().forEach(node -> answering.put(node.name(), local.current().stamp()));
       rounds = 0;
       elapsedMillis = 0;
+      if (agent.isPolled() && !isBusy()) {
+        // Dialling every node would delay the reports that a new coordinator needs first.
+        lastNanos = System.nanoTime();
+        return;
+      }
     } else if (elapsedMillis < QUIET_ROUND_MILLIS && !isBusy()) {
       return;
     }
