@@ -9,6 +9,7 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaFieldAccess;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.lang.ArchRule;
 import dev.unpick.node.auth.Identity;
@@ -82,6 +83,23 @@ class ArchitectureTest {
               "java\\.util\\.(Random|SplittableRandom|Timer|Date)",
               "java\\.util\\.concurrent\\.(\\w*Executor\\w*|ForkJoin\\w*|ThreadLocalRandom|Semaphore|\\w*Blocking\\w*)",
               "(io\\.vertx|io\\.netty|org\\.rocksdb|io\\.microraft|org\\.slf4j)\\..*"));
+
+  @Test
+  void eachFieldOfARepairHasOneWriter() {
+    JavaClass repair = ALL.get("dev.unpick.core.coordinator.Repair");
+
+    assertThat(repair.getFields())
+        .allSatisfy(
+            field ->
+                assertThat(
+                        field.getAccessesToSelf().stream()
+                            .filter(it -> it.getAccessType() == JavaFieldAccess.AccessType.SET)
+                            .filter(it -> !it.getOrigin().isConstructor())
+                            .map(it -> it.getOriginOwner().getSimpleName())
+                            .distinct())
+                    .as(field.getName())
+                    .hasSizeLessThan(2));
+  }
 
   static Stream<String> layers() {
     return LAYERS.stream();

@@ -85,7 +85,7 @@ final class Accounts {
   }
 
   private boolean covers(Repair payer, RepairView.Total total) {
-    return ApprovalLimits.of(payer).excess(total) == null && second.allows(payer, total);
+    return payer.approved.limits().excess(total) == null && second.allows(payer, total);
   }
 
   /** That no claim is in sight proves nothing to a new leader, whose stored reports may lack it. */
@@ -104,10 +104,10 @@ final class Accounts {
       return "It was stopped, and another order calls for the same outside effects. Apply repair %d to send them."
           .formatted(shownFor(payer));
     }
-    if (payer.lossesBefore != repairStore.coordinatorState().losses
+    if (payer.approved.lossesBefore() != repairStore.coordinatorState().losses
         && !request.spenders.isEmpty()
         && !payer.phase().isOpen()
-        && (payer.outsideLimit != null || payer.moneyLimit != null)) {
+        && payer.approved.isLimited()) {
       return "A resume or a restore may have lost count of what it had sent, so more may have left"
           + " than its total shows. Anything further needs a new approval.";
     }
@@ -125,9 +125,10 @@ final class Accounts {
   }
 
   private void endIfLapsed(Repair payer, Request request, long now) {
-    String why = Objects.equals(payer.outsideLimit, 0L) ? null : whyLapsed(payer, request);
+    String why =
+        Objects.equals(payer.approved.limits().outside(), 0L) ? null : whyLapsed(payer, request);
     if (why != null) {
-      payer.outsideLimit = 0L;
+      payer.approved.allowNoMore();
       payer.record("lapse", new Control.Author("$unpick", why, ""), now);
       repairStore.save(payer);
     }

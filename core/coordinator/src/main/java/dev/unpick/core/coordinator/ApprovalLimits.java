@@ -16,15 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param money by currency. One that is left out has a limit of 0
  */
 record ApprovalLimits(@Nullable Long outside, @Nullable Map<String, BigDecimal> money) {
-  static ApprovalLimits of(Repair repair) {
-    return new ApprovalLimits(repair.outsideLimit, repair.moneyLimit);
-  }
-
-  /** With the defaults that it awaits, as they would be for what has been drafted so far. */
-  static ApprovalLimits expectedOf(Repair repair, RepairView.Total drafted) {
-    return repair.awaitsDefaults ? of(repair).orDefaults(drafted) : of(repair);
-  }
-
   /** How a repair is past them, or null. */
   @Nullable String excess(List<RepairView.Share> shares) {
     return excess(RepairView.Total.of(shares));
@@ -75,13 +66,6 @@ record ApprovalLimits(@Nullable Long outside, @Nullable Map<String, BigDecimal> 
   ApprovalLimits lowerOf(ApprovalLimits other) {
     ApprovalPolicy lower = asPolicy().lowerOf(other.asPolicy());
     return new ApprovalLimits(lower.outsideEffects(), lower.money());
-  }
-
-  /** Lowers those of a repair that are higher. */
-  void restrict(Repair repair) {
-    ApprovalLimits lower = lowerOf(of(repair));
-    repair.outsideLimit = lower.outside;
-    repair.moneyLimit = lower.money;
   }
 
   private ApprovalPolicy asPolicy() {

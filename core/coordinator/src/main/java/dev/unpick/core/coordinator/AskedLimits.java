@@ -17,19 +17,7 @@ record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
     RepairView.Total basis = basisOfDefaults();
     var kept = new ApprovalLimits(outside(basis), money(basis));
     ApprovalLimits asked = basis == null || isUnlimited() ? kept : kept.orDefaults(basis);
-    return hasMissedAnApproval() ? asked.lowerOf(ApprovalLimits.of(limited)) : asked;
-  }
-
-  /** A repair that publishes as it is drafted has its first whole draft when it ends. */
-  static void setAwaitedDefaults(Repair repair, RepairView.Total drafted) {
-    if (!repair.awaitsDefaults) {
-      return;
-    }
-    repair.awaitsDefaults = false;
-    ApprovalLimits limits = ApprovalLimits.of(repair).orDefaults(drafted);
-    repair.moneyIsDefault |= repair.moneyLimit == null;
-    repair.outsideLimit = limits.outside();
-    repair.moneyLimit = limits.money();
+    return hasMissedAnApproval() ? asked.lowerOf(limited.approved.limits()) : asked;
   }
 
   boolean wantsDefaults() {
@@ -37,7 +25,8 @@ record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
   }
 
   boolean isMoneyDefault() {
-    return command.moneyLimit() == null && (limited.moneyLimit == null || limited.moneyIsDefault);
+    return command.moneyLimit() == null
+        && (limited.approved.limits().money() == null || limited.approved.moneyIsDefault());
   }
 
   private @Nullable Long outside(RepairView.@Nullable Total basis) {
@@ -45,13 +34,13 @@ record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
       return isUnlimited() ? null : command.outsideLimit();
     }
     if (!waits()) {
-      return limited.outsideLimit;
+      return limited.approved.limits().outside();
     }
     return basis == null ? null : basis.defaultLimit(view.outsideLimit());
   }
 
   private @Nullable Map<String, BigDecimal> money(RepairView.@Nullable Total basis) {
-    Map<String, BigDecimal> standing = limited.moneyLimit;
+    Map<String, BigDecimal> standing = limited.approved.limits().money();
     if (!isMoneyDefault()) {
       return command.moneyLimit() == null ? standing : command.moneyLimit();
     }

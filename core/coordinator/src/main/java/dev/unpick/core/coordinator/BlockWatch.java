@@ -37,8 +37,7 @@ final class BlockWatch {
   void confirmEnds() {
     for (Repair repair : repairStore.active(Repair::isUnconfirmed)) {
       if (unconfirmedIn(repair).isEmpty()) {
-        repair.unblockVersion = 0;
-        repairStore.save(repair);
+        repairStore.confirmUnblocking(repair);
       }
     }
   }

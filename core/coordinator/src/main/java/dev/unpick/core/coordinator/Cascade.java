@@ -56,8 +56,7 @@ final class Cascade {
 
   Cascade(Repair plan, String group, Catalog catalog, Outputs post) {
     this.post = post;
-    Bounds bounds =
-        plan.cascadeBounds.getOrDefault(group, new Bounds(Long.MAX_VALUE, List.of(), null));
+    Bounds bounds = plan.cascading.bounds();
     lastClock = bounds.lastClock;
     recast = bounds.recast;
     spared = new HashSet<>(bounds.spared);

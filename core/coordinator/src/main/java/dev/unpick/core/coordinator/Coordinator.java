@@ -370,12 +370,12 @@ public final class Coordinator implements Machine {
     if (published || course.publishes()) {
       if (repair.overtakes() && repair.phase() == Phase.STARTING) {
         overtakers.publishes(repair);
-        repair.shares = course.shares();
+        repairStore.noteVotes(repair, course.shares());
       }
       if (repair.phase() == Phase.STARTING) {
         repair.cutIn = course.mayHaveSlips();
       }
-      repairStore.frontierIssued(repair);
+      repairStore.attempts().frontierIssued(repair);
     }
     // With nothing to publish, it would otherwise end before any partition could vouch for it.
     if (published && !reports.haveCopied(repair.pendingVersion)) {
@@ -396,15 +396,15 @@ public final class Coordinator implements Machine {
       // Only now is the count whole: a new leader's starts from nothing.
       repairStore.hold(repair, Repair.Hold.NONE);
     }
-    if (!repair.cascades.isEmpty() && course.hasCaughtUp()) {
+    if (!repair.cascading.areOver() && course.hasCaughtUp()) {
       followCascade(repair, now);
     }
     if (published) {
       repairStore.amend().publishedHash =
           repairStore.coordinatorState().publishedHash() + course.hash();
-      AskedLimits.setAwaitedDefaults(repair, RepairView.Total.of(course.shares()));
+      repair.approved.setAwaitedDefaults(RepairView.Total.of(course.shares()));
       if (!repair.endedBefore) {
-        repair.lossesBefore = repairStore.coordinatorState().losses;
+        repair.approved.outlast(repairStore.coordinatorState().losses);
       }
       repairStore.endRevocations(repair, reports.furthestClock());
       redos.noteDone(repair);
@@ -416,11 +416,11 @@ public final class Coordinator implements Machine {
   private void followCascade(Repair plan, long now) {
     Cascade round =
         cascades.computeIfAbsent(
-            plan.id, _ -> new Cascade(plan, plan.cascades.getFirst(), catalog, post));
+            plan.id, _ -> new Cascade(plan, plan.cascading.group(), catalog, post));
     if (round.advance(now)) {
       List<Ruling.Verdict> verdicts = round.verdicts();
       if (verdicts.isEmpty()) {
-        plan.cascadeBounds.remove(plan.cascades.removeFirst());
+        plan.cascading.next();
       } else {
         orders.cascade(plan, verdicts);
       }

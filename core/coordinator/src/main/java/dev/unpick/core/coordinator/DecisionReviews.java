@@ -39,7 +39,7 @@ record DecisionReviews(RepairStore repairStore) {
         }
         reviews.addAll(recalls);
         if (!recalls.isEmpty() && other.earliestClock < repairStore.coordinatorState().horizon) {
-          repair.expiredBeforeMicros = repairStore.coordinatorState().horizon;
+          new RepairRange(repairStore).cutShort(repair);
         }
       }
     }

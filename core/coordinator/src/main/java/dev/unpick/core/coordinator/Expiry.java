@@ -118,6 +118,6 @@ final class Expiry {
     repairStore.amend().horizon = horizon;
     repairStore.amend().listsFrom = repairStore.questions().expireBefore(horizon);
     repairStore.moves().expireBefore(horizon);
-    repairStore.open().forEach(repairStore::redraft);
+    repairStore.open().forEach(repairStore.attempts()::redraft);
   }
 }

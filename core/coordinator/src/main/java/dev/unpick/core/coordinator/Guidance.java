@@ -36,7 +36,7 @@ record Guidance(
         waits() || isReadable ? approvals() : null,
         isStopOrdered(),
         new RepairView.Total(rest.count(), rest.money()),
-        total.defaultLimit(limited.outsideLimit),
+        total.defaultLimit(limited.approved.limits().outside()),
         isPastMoney() ? total.scaledTo(Math.max(1, total.outside())) : Map.of(),
         principals(it -> !it.inForce().isEmpty() || (it.lastRevokedBy() != 0 && it.isBlocked())),
         principals(PrincipalState::isBlocked));
@@ -59,7 +59,7 @@ record Guidance(
   }
 
   private boolean isPastMoney() {
-    return !total().past(limited.moneyLimit).isEmpty();
+    return !total().past(limited.approved.limits().money()).isEmpty();
   }
 
   private boolean isStopOrdered() {
@@ -104,11 +104,12 @@ record Guidance(
         (repair.needed == null ? "It needs " : "With all that it has caused, it needs ")
             + total.text();
     var passed = new ArrayList<String>();
-    if (limited.outsideLimit != null && total.outside() > limited.outsideLimit) {
-      passed.add(new RepairView.Total(limited.outsideLimit, Map.of()).text());
+    if (limited.approved.limits().outside() != null
+        && total.outside() > limited.approved.limits().outside()) {
+      passed.add(new RepairView.Total(limited.approved.limits().outside(), Map.of()).text());
     }
     if (isPastMoney()) {
-      passed.add(ApprovalLimits.of(limited).moneyText());
+      passed.add(limited.approved.limits().moneyText());
     }
     text += passed.isEmpty() ? "." : ", past its limit of " + String.join(" and ", passed) + ".";
     RepairView.Order last = limited.orders.getLast();
@@ -135,7 +136,7 @@ record Guidance(
               .principal();
       return author + " has ordered its stop. Another operator must stop it too.";
     }
-    var limits = ApprovalLimits.of(limited);
+    var limits = limited.approved.limits();
     // A higher limit is a new approval.
     List<String> standing = limits.excess(total()) == null ? second.standing(limited) : List.of();
     List<String> lapsed =

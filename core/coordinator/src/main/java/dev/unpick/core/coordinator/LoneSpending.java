@@ -59,9 +59,9 @@ final class LoneSpending {
   /** A decision has no approver but its author. A delegate counts as its delegator. */
   private static String personOf(Repair repair) {
     String name =
-        repair.approvers.isEmpty()
+        repair.approved.approvers().isEmpty()
             ? repair.orders.getFirst().principal()
-            : repair.approvers.first();
+            : repair.approved.approvers().first();
     return Authority.withDelegators(name).getLast();
   }
 }

@@ -88,10 +88,10 @@ final class LostOrders {
       if (!repair.overtakes() && goesOn(repair, shared)) {
         publishing.remove(repair.epoch());
       } else if (repair.phase().mayHavePublished() || (repair.phase().isApplying() && shared)) {
-        repairStore.frontierIssued(repair);
+        repairStore.attempts().frontierIssued(repair);
         published = true;
       } else {
-        repairStore.redraft(repair);
+        repairStore.attempts().redraft(repair);
       }
     }
     CoordinatorState coordinatorState = repairStore.amend();
@@ -123,7 +123,9 @@ final class LostOrders {
     }
     countAsEnded(repair);
     if (!repair.phase().mayHavePublished() && repair.attempt != null && !shared) {
-      repairStore.redraft(repair); // Partitions may have been briefed with what it no longer does.
+      repairStore
+          .attempts()
+          .redraft(repair); // Partitions may have been briefed with what it no longer does.
     }
   }
 
@@ -134,11 +136,9 @@ final class LostOrders {
       repair.endedBefore = true;
       repairStore.save(repair);
     } else {
-      repair.attempt = null;
-      repair.withheldBefore = null;
-      repair.outsideLimit = 0L;
-      repair.doneMicros = now;
-      repairStore.move(repair, Phase.DONE);
+      repairStore.attempts().forget(repair);
+      repair.approved.allowNoMore();
+      repairStore.endUnseen(repair, now);
     }
   }
 
@@ -175,8 +175,8 @@ final class LostOrders {
       if (repair.phase() == Phase.PLAN) {
         repairStore.approve(repair);
       }
-      repair.outsideLimit = 0L;
-      repair.hold = Repair.Hold.UNCOUNTED;
+      repair.approved.allowNoMore();
+      repairStore.hold(repair, Repair.Hold.UNCOUNTED);
       repairStore.save(repair);
     }
   }
@@ -198,13 +198,9 @@ final class LostOrders {
               + 1); // New repairs have taken the lost ones' numbers.
     }
     for (Repair repair : repairStore.open()) {
-      // The partition's version has counted other changes.
-      if (repair.blockVersion != 0 && repair.blockedMicros == 0) {
-        repair.blockVersion = repairStore.revocations().version();
-        repairStore.save(repair);
-      }
+      repairStore.recountBlock(repair);
       if (repair.phase().mayHavePublished()) {
-        repairStore.writeAhead(repair);
+        repairStore.attempts().writeAhead(repair);
         repairStore.save(repair);
       }
     }
@@ -268,8 +264,7 @@ final class LostOrders {
    */
   static void notePublished(RepairStore repairStore, Repair repair, long now) {
     if (repair.kind == Repair.Kind.LOST && repair.phase() == Phase.DISCARDED) {
-      repair.doneMicros = now;
-      repairStore.move(repair, Phase.DONE);
+      repairStore.endUnseen(repair, now);
     }
   }
 
@@ -290,23 +285,16 @@ final class LostOrders {
 
   private void recordUpTo(long lastRepair) {
     while (repairStore.coordinatorState().lastRepair < lastRepair) {
-      var repair = new Repair();
-      repair.id = ++repairStore.amend().lastRepair;
-      repair.createdMicros = now;
-      repair.record("lost", AUTHOR, now);
-      repair.kind = Repair.Kind.LOST;
-      repair.outsideLimit = 0L; // Whatever it has yet to send needs a new approval.
+      Repair repair = repairStore.standIn(AUTHOR, now);
       boolean withheld = report.withheld().contains(repair.id);
-      boolean ended =
-          withheld
-              || (repair.id <= footing.obeyed().mark()
-                  && !footing.standing().openRepairs().contains(repair.id));
-      repair.moveTo(ended ? Phase.DONE : Phase.DISCARDED);
-      if (withheld) {
-        repair.moveTo(Phase.WITHHELD);
+      if (withheld
+          || (repair.id <= footing.obeyed().mark()
+              && !footing.standing().openRepairs().contains(repair.id))) {
+        repairStore.endUnseen(repair, now);
       }
-      repair.doneMicros = ended ? now : 0;
-      repairStore.save(repair);
+      if (withheld) {
+        repairStore.move(repair, Phase.WITHHELD);
+      }
       recorded = true;
       noted.add(repair.id);
     }

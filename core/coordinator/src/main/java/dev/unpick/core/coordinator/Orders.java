@@ -118,8 +118,7 @@ final class Orders {
 
   /** Adds a round of a cascade to its plan, in the name of the order that asked for it. */
   void cascade(Repair plan, List<Ruling.Verdict> round) {
-    verdicts.add(
-        plan, round, Objects.requireNonNull(plan.cascadeOrders.get(plan.cascades.getFirst())));
+    verdicts.add(plan, round, plan.cascading.order());
   }
 
   /** Runs a command, unless its author's key has been used for it before. */

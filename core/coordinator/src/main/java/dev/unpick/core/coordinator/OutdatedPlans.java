@@ -20,15 +20,15 @@ record OutdatedPlans(RepairStore repairStore) {
     if (!repair.phase().isApplying()) {
       noteDraft(repair, course.lastDraft());
     }
-    RepairView.Draft approved = repair.approvedDraft;
+    RepairView.Draft approved = repair.approved.draft();
     if (approved == null) {
       return;
     }
-    boolean awaitsAnother = repair.phase() == Phase.PLAN && !repair.approvers.isEmpty();
+    boolean awaitsAnother = repair.phase() == Phase.PLAN && !repair.approved.approvers().isEmpty();
     if (approved.after() == repairStore.coordinatorState().lastDone) {
       if (awaitsAnother || repair.phase() == Phase.QUEUED) {
         // Only live traffic has added to it. This is stored when the draft is dropped.
-        repair.approvedDraft = course.draft();
+        repair.approved.cover(course.draft());
       }
     } else if (awaitsAnother || repairStore.mayHaveOutgrown(repair)) {
       compare(repair, course, now);
@@ -108,7 +108,7 @@ record OutdatedPlans(RepairStore repairStore) {
 
   private void compare(Repair repair, RepairProgress course, long now) {
     RepairView.Draft draft = course.draft();
-    if (draft.hasOutgrown(Objects.requireNonNull(repair.approvedDraft))) {
+    if (draft.hasOutgrown(Objects.requireNonNull(repair.approved.draft()))) {
       boolean whole = course.hasCaughtUp();
       if (!whole && !(repair.equals(repairStore.applying()) && course.isInLongOutage(now))) {
         return;
@@ -119,13 +119,13 @@ record OutdatedPlans(RepairStore repairStore) {
                   : "Another repair may have changed it, and a service is down.")
               + " Read it, and apply it again.";
       repair.record("lapse", because(why), now);
-      repair.approvers.clear();
+      repair.approved.lapse();
 
       if (repair.phase() == Phase.QUEUED) {
         repairStore.move(repair, Phase.PLAN);
       }
     }
-    repair.approvedDraft = draft;
+    repair.approved.cover(draft);
     repairStore.save(repair);
   }
 

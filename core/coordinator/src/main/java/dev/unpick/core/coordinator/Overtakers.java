@@ -83,7 +83,9 @@ final class Overtakers {
     this.courses = courses;
     conflicts = new OrderConflicts(repairStore.verdicts());
     // The frontier that they were compared with is no longer known.
-    repairStore.keepDrafts(repair -> !repair.overtakes() || repair.phase().mayHavePublished());
+    repairStore
+        .attempts()
+        .keepDrafts(repair -> !repair.overtakes() || repair.phase().mayHavePublished());
   }
 
   private @Nullable Repair ahead() {
@@ -104,11 +106,13 @@ final class Overtakers {
   /** Drops the drafts that are beside a repair which no longer publishes. */
   void dropOrphans() {
     Repair ahead = ahead();
-    repairStore.keepDrafts(
-        repair ->
-            !repair.overtakes()
-                || repair.phase().mayHavePublished()
-                || (ahead != null && isBeside(repair, ahead)));
+    repairStore
+        .attempts()
+        .keepDrafts(
+            repair ->
+                !repair.overtakes()
+                    || repair.phase().mayHavePublished()
+                    || (ahead != null && isBeside(repair, ahead)));
   }
 
   private static boolean isBeside(Repair repair, Repair ahead) {
@@ -137,7 +141,7 @@ final class Overtakers {
       heldUntil = now;
       return;
     }
-    repairStore.keepDrafts(repair -> repair.equals(ahead) || repair.overtakes());
+    repairStore.attempts().keepDrafts(repair -> repair.equals(ahead) || repair.overtakes());
     Repair next =
         repairStore.approved().stream()
             .filter(repair -> repair.phase() == Phase.QUEUED && !repair.equals(ahead))
@@ -147,8 +151,8 @@ final class Overtakers {
     if (next != null && isReady(next, now)) {
       plansWereOutdated =
           !repairStore.active(it -> it.phase() == Phase.PLAN && it.overtakes()).isEmpty();
-      repairStore.keepDrafts(repair -> repair.equals(ahead) || repair.equals(next));
-      repairStore.start(next);
+      repairStore.attempts().keepDrafts(repair -> repair.equals(ahead) || repair.equals(next));
+      repairStore.attempts().start(next);
       triesOf(next).since = now;
       heldFrom = now;
       heldUntil = now;
@@ -158,11 +162,11 @@ final class Overtakers {
     if (next != null) {
       drafted.addFirst(next);
     }
-    repairStore.keepDrafts(repair -> repair.equals(ahead) || drafted.contains(repair));
+    repairStore.attempts().keepDrafts(repair -> repair.equals(ahead) || drafted.contains(repair));
     for (Repair repair : drafted) {
       if (repair.attempt == null) {
         triesOf(repair).since = now;
-        repairStore.draftBeside(repair, ahead);
+        repairStore.attempts().draftBeside(repair, ahead);
       }
     }
   }
@@ -246,7 +250,7 @@ final class Overtakers {
       return;
     }
     made.since = now;
-    repairStore.redraft(repair);
+    repairStore.attempts().redraft(repair);
   }
 
   private Set<Overtaking.Obstacle> obstaclesOf(Repair repair) {
@@ -263,10 +267,7 @@ final class Overtakers {
     Repair ahead = repairStore.active(it -> it.attempt != null && isBeside(repair, it)).getFirst();
     repair.overtook = ahead.id;
     if (ahead.phase().isApplying()) {
-      long later = repair.order;
-      repair.order = ahead.order;
-      ahead.order = later;
-      repairStore.save(ahead);
+      repairStore.attempts().swapTurns(repair, ahead);
     }
   }
 

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -71,15 +70,10 @@ final class PrincipalOrders {
       Ruling.Moment moment = moments.of(Objects.requireNonNullElse(command.cuts(), Map.of()), now);
       List<Ruling.Revoke> stamped =
           command.revocations().stream().map(each -> stamp(each, now, moment)).toList();
-      var blockedSince = new TreeMap<String, Long>();
-      stamped.stream()
-          .map(each -> repairStore.stateOf(each.principal()))
-          .filter(PrincipalState::isBlocked)
-          .forEach(state -> blockedSince.put(state.principal(), repairStore.firstBlock(state)));
+      var blockedSince =
+          repairStore.firstBlocks(stamped.stream().map(Ruling.Revoke::principal).toList());
       repair = repairStore.create(stamped, "revoke", command.author(), now);
-      repair.moment = moment;
-      repair.blockedSince = blockedSince;
-      repairStore.save(repair);
+      repairStore.place(repair, moment, blockedSince);
       known.put(content, repair.id);
     }
     return command.apply() ? approveIfPlan(repair, command.author(), now) : repair;
@@ -148,8 +142,9 @@ final class PrincipalOrders {
     RepairOrders.requireNoneAdded(
         repair,
         repair.orders.stream().filter(order -> !order.principal().equals(author.principal())));
-    courses.approve(repair, repair.outsideLimit, repair.moneyLimit, author, now);
-    repair.awaitsDefaults = true;
+    courses.approve(
+        repair, repair.approved.limits().outside(), repair.approved.limits().money(), author, now);
+    repair.approved.awaitDefaults(true);
     repairStore.save(repair);
     return repair;
   }

@@ -104,15 +104,15 @@ final class Redos {
       return;
     }
     boolean hadItsTurn = repair.phase().isApplying();
-    repairStore.redraft(repair);
+    repairStore.attempts().redraft(repair);
     if (hadItsTurn) {
-      repairStore.start(repair);
+      repairStore.attempts().start(repair);
     }
   }
 
   /** Partitions have lost some of their history, and all know the epochs up to one to be done. */
   Repair partitionsWentBack(Map<Integer, HistoryLost> losses, long lastDone, long now) {
-    repairStore.keepDrafts(repair -> repair.phase().mayHavePublished());
+    repairStore.attempts().keepDrafts(repair -> repair.phase().mayHavePublished());
     return begin(lastDone + 1, List.of(), false, losses, now);
   }
 
@@ -165,9 +165,9 @@ final class Redos {
         new Redo(
             from, List.copyOf(ids.reversed()), rulings, List.copyOf(names), mayHaveLeft, lostAfter);
     if (redoesWithheld(repair)) {
-      repair.outsideLimit = 0L;
+      repair.approved.allowNoMore();
     }
-    repairStore.publishAnew(repair);
+    repairStore.attempts().publishAnew(repair);
     return repair;
   }
 
@@ -199,7 +199,7 @@ final class Redos {
       return redo;
     }
     // The effects that it has published so far can no longer be counted, so a person must look.
-    if ((next.outsideLimit != null || next.moneyLimit != null) && !next.isAutomatic()) {
+    if (next.approved.isLimited() && !next.isAutomatic()) {
       repairStore.hold(next, Repair.Hold.UNCOUNTED);
     }
     return next;

@@ -78,7 +78,9 @@ record Relapses(RepairStore repairStore) {
   /** Drops the unpublished drafts that were begun while other repairs were withheld. */
   void dropOutdatedDrafts() {
     List<Long> now = withheld();
-    repairStore.keepDrafts(it -> it.phase().mayHavePublished() || isDraftedUnder(it, now));
+    repairStore
+        .attempts()
+        .keepDrafts(it -> it.phase().mayHavePublished() || isDraftedUnder(it, now));
   }
 
   /** An overtaker shares no action with the repair that it has passed. */
@@ -98,7 +100,7 @@ record Relapses(RepairStore repairStore) {
   /** Call it when a repair has ended. */
   void announce(Repair repair, long now) {
     if (repair.phase() == Phase.WITHHELD && areHeld(repair, repair.shares)) {
-      repair.approvers.clear();
+      repair.approved.lapse();
       repair.record("lapse", ASKER, now);
       repairStore.save(repair);
     }
@@ -120,8 +122,7 @@ record Relapses(RepairStore repairStore) {
     holder.awaitsRelapses = false;
     Long followUp = holder.acceptedBy;
     if (followUp != null && repairStore.is(followUp, phase -> !phase.mayHavePublished())) {
-      repairStore.discard(repairStore.findOrThrow(followUp));
-      holder.followUps.remove(followUp);
+      repairStore.discardFollowUp(followUp, holder);
       holder.acceptedBy = null;
     }
   }

@@ -2,6 +2,7 @@ package dev.unpick.core.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Claimed;
@@ -9,7 +10,6 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -89,20 +89,9 @@ final class Repair {
   long approval;
 
   long order;
-  @Nullable Long outsideLimit;
-  @Nullable Map<String, BigDecimal> moneyLimit;
 
-  /** Nobody has named its limit in money, so a plain approval may raise that. */
-  boolean moneyIsDefault;
-
-  /** The limits that it lacks are set when it ends, since it was approved without a draft. */
-  boolean awaitsDefaults;
-
-  /** Who has applied it with its present rulings and limits. */
-  TreeSet<String> approvers = new TreeSet<>();
-
-  /** The attempt whose whole draft was small enough for one approver. */
-  long sizedEpoch;
+  @JsonUnwrapped Approval approved = new Approval();
+  @JsonUnwrapped OpenCascades cascading = new OpenCascades();
 
   /** The attempt whose drafts are all final, so that its keys may switch. */
   private long finalEpoch;
@@ -112,9 +101,6 @@ final class Repair {
 
   /** Null until it has been drafted whole. */
   @Nullable LastDraft lastDraft;
-
-  /** What its approver was shown, or a later draft to which only live traffic has added. */
-  RepairView.@Nullable Draft approvedDraft;
 
   /** The later repairs that have ended or restored some of its rulings. */
   List<Long> reversedBy = new ArrayList<>();
@@ -184,15 +170,6 @@ final class Repair {
   /** Only from value format 2: the earlier rulings that it ended, while it may be taken back. */
   List<Ruling> overruled = new ArrayList<>();
 
-  /** The groups of decisions whose members this plan has yet to finish undoing. */
-  List<String> cascades = new ArrayList<>();
-
-  /** By group, the place among the orders of the one that asked for its cascade. */
-  TreeMap<String, Integer> cascadeOrders = new TreeMap<>();
-
-  /** By group, the questions that were open or yet to come when its cascade was asked for. */
-  TreeMap<String, Cascade.Bounds> cascadeBounds = new TreeMap<>();
-
   /** By the first of a run of rulings, the place of the order that gave them. */
   TreeMap<Integer, Integer> givenBy = new TreeMap<>();
 
@@ -213,9 +190,6 @@ final class Repair {
 
   /** By repair and partition, what has been granted on its approval. */
   TreeMap<String, Claimed> granted = new TreeMap<>();
-
-  /** The {@link CoordinatorState#losses} when it ended, or its wait was last approved. */
-  long lossesBefore;
 
   /** Other orders were published while it could still be taken back. */
   boolean mayHideOrders;
@@ -317,8 +291,7 @@ final class Repair {
   void add(List<? extends Ruling> given, int byOrder) {
     givenBy.put(rulings.size(), byOrder);
     rulings.addAll(given);
-    approvers.clear();
-    sizedEpoch = 0;
+    approved.outgrown();
   }
 
   /** The place of the order that gave a ruling. */

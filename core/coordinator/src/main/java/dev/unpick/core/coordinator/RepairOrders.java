@@ -11,7 +11,6 @@ import dev.unpick.model.history.Ruling;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +61,9 @@ final class RepairOrders {
     RepairView.Draft seen =
         command.draftSeen() == null && command.withDefaults() ? view.draft() : command.draftSeen();
     RepairView.Draft latest =
-        view.draft() == null && repair.phase() == Phase.PLAN ? repair.approvedDraft : view.draft();
+        view.draft() == null && repair.phase() == Phase.PLAN
+            ? repair.approved.draft()
+            : view.draft();
     require(
         seen == null
             || latest == null
@@ -105,9 +106,9 @@ final class RepairOrders {
     boolean isMoneyDefault = asked.isMoneyDefault();
     long losses = repairStore.coordinatorState().losses;
     if (hasCausedMore) {
-      limited.moneyIsDefault = isMoneyDefault;
-      limited.lossesBefore = losses;
-      var standing = ApprovalLimits.of(limited);
+      limited.approved.takeMoneyForDefault(isMoneyDefault);
+      limited.approved.outlast(losses);
+      var standing = limited.approved.limits();
       boolean joins = seconds(limited, command.author()) && standing.excess(view.total()) == null;
       raise(repair, limited, joins ? limits.lowerOf(standing) : limits, command.author(), now);
       second.explainClaims(repair, limited, view.total(), now);
@@ -120,25 +121,27 @@ final class RepairOrders {
     }
     boolean wasPlan = repair.phase() == Phase.PLAN;
     if (view.state() == RepairView.State.PLANNED && seconds(repair, command.author())) {
-      AskedLimits.setAwaitedDefaults(repair, view.total());
+      repair.approved.setAwaitedDefaults(view.total());
     }
     boolean awaitsDefaults =
         repair.phase().isOpen()
             && (asked.wantsDefaults()
-                || (repair.awaitsDefaults && seconds(repair, command.author())));
-    ApprovalLimits before = ApprovalLimits.expectedOf(repair, view.total());
+                || (repair.approved.awaitsDefaults() && seconds(repair, command.author())));
+    ApprovalLimits before = repair.approved.expectedLimits(view.total());
     approve(repair, limit, money, command.author(), now);
     if (repair.payer != null && waits) {
       limitPayer(repairStore.payerOf(repair), named);
     }
-    repair.lossesBefore = waits ? losses : repair.lossesBefore;
-    repair.awaitsDefaults = awaitsDefaults;
-    if (ApprovalLimits.expectedOf(repair, view.total()).allowMoreThan(before)) {
-      repair.approvers.retainAll(Set.of(command.author().principal()));
+    if (waits) {
+      repair.approved.outlast(losses);
     }
-    repair.moneyIsDefault = isMoneyDefault;
-    if (wasPlan && (repair.approvers.size() == 1 || repair.approvedDraft == null)) {
-      repair.approvedDraft = seen;
+    repair.approved.awaitDefaults(awaitsDefaults);
+    if (repair.approved.expectedLimits(view.total()).allowMoreThan(before)) {
+      repair.approved.withdraw(name -> !name.equals(command.author().principal()));
+    }
+    repair.approved.takeMoneyForDefault(isMoneyDefault);
+    if (wasPlan && (repair.approved.approvers().size() == 1 || repair.approved.draft() == null)) {
+      repair.approved.cover(seen);
     }
     repairStore.save(repair);
     return repair;
@@ -149,28 +152,23 @@ final class RepairOrders {
     Claimed granted = done.allGranted();
     String excess = named.excess(new RepairView.Total(granted.count(), granted.money()));
     require(excess == null, Problem.CONFLICT, "It is too late for that limit. " + excess);
-    named.restrict(done);
+    done.approved.restrict(named);
   }
 
   /** What a take-back or a follow-up sends is granted under its payer's limits. */
   private void limitPayer(Repair payer, ApprovalLimits named) {
-    named.restrict(payer);
-    payer.moneyIsDefault &= named.money() == null;
+    payer.approved.restrict(named);
+    payer.approved.takeMoneyForDefault(payer.approved.moneyIsDefault() && named.money() == null);
     repairStore.save(payer);
   }
 
   /** Approves what a repair has caused since it ended. */
   private void raise(
       Repair repair, Repair payer, ApprovalLimits limits, Control.Author author, long now) {
-    if (limits.allowMoreThan(ApprovalLimits.of(payer))) {
-      payer.approvers.clear();
-    }
-    payer.approvers.add(author.principal());
-    payer.outsideLimit = limits.outside();
-    payer.moneyLimit = limits.money();
+    payer.approved.give(author.principal(), limits);
     payer.record("apply", author, now);
     if (!payer.isWithheld()) {
-      payer.hold = Repair.Hold.LIFTED;
+      repairStore.hold(payer, Repair.Hold.LIFTED);
     }
     repairStore.save(payer);
     if (payer.id != repair.id) {
@@ -225,7 +223,7 @@ final class RepairOrders {
       Control.Author author,
       long now) {
     require(
-        repair.cascades.isEmpty(),
+        repair.cascading.areOver(),
         Problem.CONFLICT,
         "Plan " + repair.id + " is still following a cascade. Apply it once it is planned");
     require(
@@ -238,30 +236,25 @@ final class RepairOrders {
         Problem.CONFLICT,
         "A question holds the outside effects of repair " + repair.id + ". Close that first");
     boolean joins = joins(repair, author);
-    var standing = ApprovalLimits.of(repair);
+    var standing = repair.approved.limits();
     var asked = new ApprovalLimits(limit, money);
     ApprovalLimits limits = joins ? asked.lowerOf(standing) : asked;
     if (repair.phase() == Phase.PLAN
         || repair.phase() == Phase.WITHHELD
         || (repair.phase().isApproved() && (joins || !limits.equals(standing)))) {
-      if (limits.allowMoreThan(standing)) {
-        repair.approvers.clear();
-      }
-      repair.approvers.add(author.principal());
-      repair.outsideLimit = limits.outside();
-      repair.moneyLimit = limits.money();
+      repair.approved.give(author.principal(), limits);
       repair.record("apply", author, now);
       switch (repair.phase()) {
         case PLAN -> repairStore.approve(repair);
         case WITHHELD -> second.release(repair, now);
         default -> {
-          repair.hold = repair.isWithheld() ? Repair.Hold.OVER_LIMIT : Repair.Hold.NONE;
+          repairStore.hold(repair, repair.isWithheld() ? Repair.Hold.OVER_LIMIT : Repair.Hold.NONE);
           repairStore.save(repair);
         }
       }
     } else if (!isRepeat(repair, author)) {
       if (repair.phase().isApproved()) {
-        repair.approvers.add(author.principal());
+        repair.approved.join(author.principal());
       }
       repair.record("apply", author, now);
       repairStore.save(repair);
@@ -282,13 +275,13 @@ final class RepairOrders {
   private boolean joins(Repair repair, Control.Author author) {
     return seconds(repair, author)
         && (!repair.isWithheld()
-            || ApprovalLimits.of(repair).excess(views.apply(repair).partitions()) == null);
+            || repair.approved.limits().excess(views.apply(repair).partitions()) == null);
   }
 
   private boolean seconds(Repair repair, Control.Author author) {
     return second.isLacking(repair)
-        && !repair.approvers.isEmpty()
-        && !repair.approvers.contains(author.principal());
+        && !repair.approved.approvers().isEmpty()
+        && !repair.approved.approvers().contains(author.principal());
   }
 
   Repair discard(Control.Discard command, long now) {

@@ -238,7 +238,7 @@ final class RepairProgress {
 
   private boolean isRestDrafted() {
     return wherePresent.covers(repair.rulings.size())
-        && repair.cascades.isEmpty()
+        && repair.cascading.areOver()
         && !repair.incomplete;
   }
 
@@ -275,7 +275,7 @@ final class RepairProgress {
    * Whether it has more outside effects than were approved, or relapses that nobody has accepted.
    */
   static boolean exceedsApproval(Repair repair, List<RepairView.Share> shares) {
-    return ApprovalLimits.of(repair).excess(shares) != null || Relapses.areHeld(repair, shares);
+    return repair.approved.limits().excess(shares) != null || Relapses.areHeld(repair, shares);
   }
 
   static long sum(List<RepairView.Share> shares, ToLongFunction<Tally> count) {
@@ -347,7 +347,7 @@ final class RepairProgress {
     if (isApplying()) {
       return needsApproval ? RepairView.State.NEEDS_APPROVAL : RepairView.State.APPLYING;
     }
-    return hasCaughtUp() && repair.cascades.isEmpty() && !repair.incomplete
+    return hasCaughtUp() && repair.cascading.areOver() && !repair.incomplete
         ? RepairView.State.PLANNED
         : RepairView.State.DRAFTING;
   }

@@ -225,7 +225,7 @@ final class RepairQuestions {
 
   /** A redo cannot count the effects that were published before it. */
   private static boolean isWithinLimit(Repair repair) {
-    return (repair.outsideLimit == null || repair.redo == null)
+    return (repair.approved.limits().outside() == null || repair.redo == null)
         && !RepairProgress.exceedsApproval(repair, repair.shares);
   }
 

@@ -26,8 +26,31 @@ record RepairRange(RepairStore repairStore) {
         || (repair.earliestClock > 0 && repair.earliestClock < horizon)
         || repair.rulingsOf(Ruling.OnHandler.class).stream()
             .anyMatch(each -> each.patch().sinceMicros() < horizon)) {
-      repair.expiredBeforeMicros = horizon;
+      cutShort(repair);
     }
+  }
+
+  /** It would have reached into history that has expired. */
+  void cutShort(Repair repair) {
+    repair.expiredBeforeMicros = repairStore.coordinatorState().horizon;
+  }
+
+  static void begin(Repair repair) {
+    repair.earliestClock = Long.MAX_VALUE;
+  }
+
+  static void cover(Repair repair, List<Ruling.Verdict> verdicts) {
+    for (Ruling.Verdict verdict : verdicts) {
+      repair.earliestClock = Math.min(repair.earliestClock, verdict.action().position().clock());
+      repair.latestClock = Math.max(repair.latestClock, verdict.action().position().clock());
+    }
+  }
+
+  /** For a repair that takes another's verdicts back. */
+  static void takeOver(Repair reverse, Repair original, long expiredBefore) {
+    reverse.expiredBeforeMicros = expiredBefore;
+    reverse.earliestClock = Math.max(1, original.earliestClock);
+    reverse.latestClock = original.latestClock;
   }
 
   /** Requests may have slipped in from a little before its principal was first blocked. */

@@ -18,7 +18,7 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Standing;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +27,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The stored repairs. Every change of phase goes through it. */
+/** The stored repairs. Every change of phase goes through it, or through its {@link Attempts}. */
 final class RepairStore {
   private final Register<CoordinatorState> coordinatorState;
 
@@ -45,7 +44,7 @@ final class RepairStore {
   private final LostAuthors lostAuthors = new LostAuthors(this);
   private final Map<Long, Repair> active = new TreeMap<>();
   private final RepairRange range = new RepairRange(this);
-  private final EpochNumbers epochs = new EpochNumbers(this);
+  private final Attempts attempts = new Attempts(this);
 
   /** Those whose claims {@link Accounts} does not grant. */
   Set<Long> overLimit = Set.of();
@@ -92,6 +91,10 @@ final class RepairStore {
     return revocations;
   }
 
+  Attempts attempts() {
+    return attempts;
+  }
+
   Verdicts verdicts() {
     return verdicts;
   }
@@ -129,6 +132,23 @@ final class RepairStore {
         .getOrDefault(state.principal(), state.blockedBy());
   }
 
+  /** The same for those of some principals that are blocked. */
+  Map<String, Long> firstBlocks(Collection<String> principals) {
+    var firsts = new TreeMap<String, Long>();
+    principals.stream()
+        .map(this::stateOf)
+        .filter(PrincipalState::isBlocked)
+        .forEach(state -> firsts.put(state.principal(), firstBlock(state)));
+    return firsts;
+  }
+
+  /** Notes where the order of a new revocation fell. */
+  void place(Repair repair, Ruling.Moment moment, Map<String, Long> blockedSince) {
+    repair.moment = moment;
+    repair.blockedSince = new TreeMap<>(blockedSince);
+    save(repair);
+  }
+
   Standing standing(String principal) {
     for (String name : Authority.withDelegators(principal)) {
       PrincipalState state = stateOf(name);
@@ -161,6 +181,16 @@ final class RepairStore {
     followUp.payer = payer.id;
     payer.followUps.add(followUp.id);
     save(payer);
+  }
+
+  /** Unlike a follow-up, it is not listed with its payer. */
+  void chargeTakeBack(Repair takeBack, Repair stopped) {
+    takeBack.payer = stopped.id;
+  }
+
+  void discardFollowUp(Long followUp, Repair holder) {
+    discard(findOrThrow(followUp));
+    holder.followUps.remove(followUp);
   }
 
   /** Oldest first, as are the other lists unless they say otherwise. */
@@ -250,7 +280,7 @@ final class RepairStore {
     repair.id = ++coordinatorState.lastRepair;
     repair.add(rulings, 0);
     repair.createdMicros = now;
-    repair.earliestClock = Long.MAX_VALUE;
+    RepairRange.begin(repair);
     repair.record(command, author, now);
     new DecisionReviews(this).addTo(repair);
     List<PrincipalState> blocked =
@@ -278,6 +308,40 @@ final class RepairStore {
     return repair;
   }
 
+  /**
+   * A record in place of the next, which a resume has lost. It is discarded until more is known.
+   */
+  Repair standIn(Control.Author author, long now) {
+    var repair = new Repair();
+    repair.id = ++amend().lastRepair;
+    repair.createdMicros = now;
+    repair.record("lost", author, now);
+    repair.kind = Repair.Kind.LOST;
+    repair.approved.allowNoMore();
+    move(repair, Phase.DISCARDED);
+    return repair;
+  }
+
+  /** It has ended in a history that is lost. */
+  void endUnseen(Repair repair, long now) {
+    repair.doneMicros = now;
+    move(repair, Phase.DONE);
+  }
+
+  /** After a merge of revocation logs, in which a partition's version has counted other changes. */
+  void recountBlock(Repair repair) {
+    if (repair.blockVersion != 0 && repair.blockedMicros == 0) {
+      repair.blockVersion = revocations.version();
+      save(repair);
+    }
+  }
+
+  /** Every partition lets in whom it has unblocked. */
+  void confirmUnblocking(Repair repair) {
+    repair.unblockVersion = 0;
+    save(repair);
+  }
+
   /** When a revocation of a principal or of one of its delegators was last ordered, or 0. */
   long lastRevokedMicros(String principal) {
     return Authority.withDelegators(principal).stream()
@@ -289,7 +353,7 @@ final class RepairStore {
   private void voidApprovals(String principal, long now) {
     revokedAt.put(principal, now);
     for (Repair repair : active(_ -> true)) {
-      if (repair.approvers.removeIf(name -> Authority.withDelegators(name).contains(principal))) {
+      if (repair.approved.withdraw(name -> Authority.withDelegators(name).contains(principal))) {
         save(repair);
       }
     }
@@ -303,54 +367,21 @@ final class RepairStore {
   }
 
   void approve(Repair plan) {
-    plan.approval = ++amend().lastApproval;
-    // A fleet's answers can be thousands of repairs, and must not keep a revocation waiting.
-    if (OrderConflicts.onlyRevokes(plan)) {
-      passAnswers(plan);
-    }
+    new ApprovalQueue(this).add(plan);
     int roomAsPlan = EpochNumbers.roomToOvertake(plan);
     move(plan, Phase.QUEUED);
     if (plan.attempt != null
         && !plan.overtakes()
         && EpochNumbers.roomToOvertake(plan) > roomAsPlan) {
-      redraft(plan);
+      attempts.redraft(plan);
     }
-  }
-
-  /** Those that it takes back go with it, and first. */
-  private void passAnswers(Repair revocation) {
-    Set<Long> recalled =
-        revocation.rulingsOf(Ruling.Recall.class).stream()
-            .map(Ruling.Recall::repair)
-            .collect(Collectors.toSet());
-    List<Repair> answers =
-        approved().reversed().stream()
-            .takeWhile(
-                it ->
-                    it.phase() == Phase.QUEUED
-                        && OrderConflicts.onlyAnswers(it)
-                        && !OrderConflicts.goesAlone(it))
-            .toList();
-    List<Repair> own = answers.stream().filter(it -> recalled.contains(it.id)).toList();
-    List<Repair> others = answers.stream().filter(it -> !recalled.contains(it.id)).toList();
-    if (others.isEmpty() || new OrderConflicts(verdicts).shareAnAction(own, others)) {
-      return;
-    }
-    if (own.isEmpty()) {
-      revocation.approval = others.getLast().approval;
-      return;
-    }
-    for (List<Repair> part : List.of(own.reversed(), List.of(revocation), others.reversed())) {
-      part.forEach(each -> each.approval = ++amend().lastApproval);
-    }
-    answers.forEach(this::save);
   }
 
   /** Whether others have published since a queued repair was shown, so that it may have grown. */
   boolean mayHaveOutgrown(Repair repair) {
     return repair.phase() == Phase.QUEUED
-        && repair.approvedDraft != null
-        && repair.approvedDraft.after() != coordinatorState().lastDone
+        && repair.approved.draft() != null
+        && repair.approved.draft().after() != coordinatorState().lastDone
         // Either of these means that it has already published, in a lost history.
         && !repair.isWithheld()
         && !repair.endedBefore;
@@ -409,6 +440,11 @@ final class RepairStore {
                 : ruling);
   }
 
+  /** The counts with which an overtaker publishes, since a voter may be away when it ends. */
+  void noteVotes(Repair overtaker, List<RepairView.Share> shares) {
+    overtaker.shares = shares;
+  }
+
   void finish(Repair repair, List<RepairView.Share> shares, long now) {
     CoordinatorState coordinatorState = amend();
     RevocationDelta delta = deltaOf(repair);
@@ -434,100 +470,5 @@ final class RepairStore {
     Phase ended = repair.isWithheld() ? Phase.WITHHELD : Phase.DONE;
     repair.hold = Repair.Hold.NONE;
     move(repair, repair.phase().isStopped() ? Phase.TAKING_BACK : ended);
-  }
-
-  /** Begins an attempt, unless it has one. */
-  void draft(Repair repair) {
-    if (repair.attempt == null) {
-      begin(repair, epochs.newAttempt(repair));
-    }
-  }
-
-  /** Begins an attempt that may overtake another, unless it has one or there is no room. */
-  void draftBeside(Repair repair, Repair ahead) {
-    Repair.Attempt attempt = repair.attempt == null ? epochs.newAttemptBeside(ahead) : null;
-    if (attempt != null) {
-      begin(repair, attempt);
-    }
-  }
-
-  private void begin(Repair repair, Repair.Attempt attempt) {
-    repair.attempt = attempt;
-    if (!repair.phase().mayHavePublished()) {
-      repair.withheldBefore = new Relapses(this).withheld();
-    }
-    save(repair);
-  }
-
-  /** Drops the attempt of one that has published nothing, and its turn with it. */
-  void redraft(Repair repair) {
-    if (repair.phase().isApplying()) {
-      repair.moveTo(Phase.QUEUED);
-    }
-    repair.attempt = null;
-    repair.order = 0;
-    range.noteExpiry(repair, deltaOf(repair));
-    save(repair);
-  }
-
-  void keepDrafts(Predicate<Repair> kept) {
-    open().stream().filter(each -> each.attempt != null && !kept.test(each)).forEach(this::redraft);
-  }
-
-  /** Gives a queued repair its turn. */
-  void start(Repair repair) {
-    draft(repair);
-    repair.order = ++amend().lastOrder;
-    move(repair, Phase.STARTING);
-  }
-
-  /** Call it in the step that lets a repair's attempt publish. */
-  void frontierIssued(Repair repair) {
-    if (!Objects.requireNonNull(repair.attempt).hasFrontier()) {
-      publishIn(repair, new Repair.Attempt(repair.epoch(), true, repair.attempt.ahead()));
-    }
-  }
-
-  /**
-   * Has an approved one published in a new epoch, before all others, which have published nothing.
-   */
-  void publishAnew(Repair repair) {
-    keepDrafts(repair::equals);
-    Repair.Attempt attempt = epochs.newAttempt(repair);
-    begin(repair, attempt);
-    if (repair.phase() == Phase.QUEUED) {
-      start(repair);
-    }
-    publishIn(repair, attempt);
-  }
-
-  private void publishIn(Repair repair, Repair.Attempt attempt) {
-    if (repair.phase() == Phase.STARTING) {
-      repair.moveTo(Phase.PUBLISHING);
-    }
-    repair.attempt = attempt;
-    writeAhead(repair);
-    save(repair);
-  }
-
-  /**
-   * No partition obeys a directive before it has the revocation log up to there. So any that
-   * publishes a value can tell a coordinator that has lost the repair how it was to end.
-   */
-  void writeAhead(Repair repair) {
-    var changed = new ArrayList<PrincipalState>();
-    for (PrincipalState after : deltaOf(repair).after()) {
-      PrincipalState state = stateOf(after.principal());
-      var pending = new PrincipalState.Pending(repair.id, repair.createdMicros, after.inForce());
-      if (!after.inForce().equals(state.inForce()) && !pending.equals(state.pending())) {
-        changed.add(state.expecting(pending));
-      }
-    }
-    var patching = new RevocationLog.Patching(repair.id, repair.createdMicros, repair.patches());
-    boolean patches = !patching.rulings().isEmpty() && !revocations.patchings().contains(patching);
-    revocations.append(changed, patches ? List.of(patching) : List.of());
-    if (!changed.isEmpty() || patches) {
-      repair.pendingVersion = revocations.version();
-    }
   }
 }

@@ -52,15 +52,11 @@ final class RestoredOrders {
     }
     Repair record = repairStore.create(Repair.Kind.LOST, List.of(), AUTHOR, now);
     // No partition serves before it has these blocks, so nothing can slip in.
-    record.moment = Ruling.Moment.UNKNOWN;
+    repairStore.place(record, Ruling.Moment.UNKNOWN, repairStore.firstBlocks(lost.blocked()));
     long since = Math.max(now, restore.lineage() * 1000);
     var blocked = new ArrayList<PrincipalState>();
     for (String name : lost.blocked()) {
-      PrincipalState state = repairStore.stateOf(name);
-      if (state.isBlocked()) {
-        record.blockedSince.put(name, repairStore.firstBlock(state));
-      }
-      blocked.add(state.block(record.id, since));
+      blocked.add(repairStore.stateOf(name).block(record.id, since));
     }
     repairStore.revocations().append(blocked);
     repairStore.discard(record);

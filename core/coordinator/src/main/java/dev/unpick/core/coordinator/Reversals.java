@@ -132,7 +132,7 @@ final class Reversals {
         repairStore.create(
             Repair.Kind.TAKE_BACK, rulings.stream().distinct().toList(), author, now);
     reverse.follows = repair.id;
-    reverse.payer = repair.id;
+    repairStore.chargeTakeBack(reverse, repair);
     repairStore.approve(reverse);
     repairStore.save(reverse);
   }
@@ -168,12 +168,10 @@ final class Reversals {
     }
     Repair reverse =
         repairStore.create(withoutVerdicts(repair, false, taken), "decide", author, now);
-    reverse.expiredBeforeMicros = taken < all ? horizon : 0;
-    reverse.earliestClock = Math.max(1, repair.earliestClock);
-    reverse.latestClock = repair.latestClock;
+    RepairRange.takeOver(reverse, repair, taken < all ? horizon : 0);
     repairStore.deciders().add(reverse);
     repair.reopenedBy = reverse.id;
-    reverse.awaitsDefaults = true;
+    reverse.approved.awaitDefaults(true);
     repairStore.approve(reverse);
     repairStore.save(repair);
     repairStore.save(reverse);

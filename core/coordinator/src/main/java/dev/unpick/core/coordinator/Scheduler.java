@@ -49,16 +49,16 @@ final class Scheduler {
     boolean rests = next != null && next.phase() == Phase.QUEUED && isHeld.getAsBoolean();
     if (next == null || rests || isPlansTurn()) {
       if (next != null && rests) {
-        repairStore.draft(next);
+        repairStore.attempts().draft(next);
       }
       List<Repair> plans = plans();
-      plans.forEach(repairStore::draft);
-      repairStore.keepDrafts(repair -> repair.equals(next) || plans.contains(repair));
+      plans.forEach(repairStore.attempts()::draft);
+      repairStore.attempts().keepDrafts(repair -> repair.equals(next) || plans.contains(repair));
     } else if (repairStore.mayHaveOutgrown(next) || second.mustSize(next)) {
-      repairStore.draft(next);
+      repairStore.attempts().draft(next);
     } else if (next.phase() == Phase.QUEUED) {
-      repairStore.keepDrafts(next::equals);
-      repairStore.start(next);
+      repairStore.attempts().keepDrafts(next::equals);
+      repairStore.attempts().start(next);
       if (!plans().isEmpty()) {
         plansTurn.get().overtaken();
         plansTurn.set(plansTurn.get());

@@ -36,7 +36,7 @@ record SecondApproval(
 
   /** Those whose approvals count. */
   List<String> standing(Repair repair) {
-    return repair.approvers.stream().filter(name -> counts(name, repair)).toList();
+    return repair.approved.approvers().stream().filter(name -> counts(name, repair)).toList();
   }
 
   /** Whether one approver would be too few for a plan, or for what waits. */
@@ -58,7 +58,7 @@ record SecondApproval(
   boolean mustSize(Repair repair) {
     return repair.phase() == Phase.QUEUED
         && isLacking(repair)
-        && (repair.attempt == null || repair.sizedEpoch != repair.epoch())
+        && (repair.attempt == null || repair.approved.sizedEpoch() != repair.epoch())
         // Either of these means that it has already published, in a lost history.
         && !repair.isWithheld()
         && !repair.endedBefore;
@@ -80,7 +80,7 @@ record SecondApproval(
               ? "A repair that is being stopped may hide its size"
               : excess(repair, progress.shares());
       if (excess == null) {
-        repair.sizedEpoch = repair.epoch();
+        repair.approved.sized(repair.epoch());
         repairStore.save(repair);
       } else {
         ask(repair, excess, now);
@@ -132,9 +132,11 @@ record SecondApproval(
       return false;
     }
     String reason = why + ", so two must stop it. Its outside effects wait meanwhile.";
-    repair.approvers.remove(repair.orders.getLast().principal());
+    repair.approved.withdraw(repair.orders.getLast().principal()::equals);
     repair.record("lapse", new Control.Author("$unpick", reason, ""), now);
-    repair.hold = repair.phase().isOpen() ? Repair.Hold.UNCOUNTED : repair.hold;
+    if (repair.phase().isOpen()) {
+      repairStore.hold(repair, Repair.Hold.UNCOUNTED);
+    }
     repairStore.save(repair);
     return true;
   }
@@ -207,7 +209,7 @@ record SecondApproval(
 
   /** Its actions count too, unless it began with few enough for one approver. */
   private @Nullable String whyHeld(Repair repair, List<RepairView.Share> shares) {
-    return repair.sizedEpoch == 0 && RepairProgress.sum(shares, Tally::outsideCount) > 0
+    return repair.approved.sizedEpoch() == 0 && RepairProgress.sum(shares, Tally::outsideCount) > 0
         ? excess(repair, shares)
         : outsideExcess(repair, RepairView.Total.of(shares));
   }

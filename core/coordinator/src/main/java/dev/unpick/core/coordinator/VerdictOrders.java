@@ -52,23 +52,22 @@ final class VerdictOrders {
     add(repair, command.verdicts(), order);
     noteAuthor(repair);
     if (cascade != null) {
-      repair.cascades.add(cascade);
-      repair.cascadeOrders.put(cascade, order);
-      if (basis != null) {
-        Ruling.Verdict first = command.verdicts().getFirst();
-        ObjectNode recast =
-            first.choice() == Ruling.Choice.EDIT
-                ? Json.read(first.input(), ObjectNode.class).retain("as")
-                : null;
-        repair.cascadeBounds.put(
-            cascade, new Cascade.Bounds(basis.lastClock(), basis.spared(), recast));
-      }
+      repair.cascading.add(cascade, order, basis == null ? null : boundsOf(command, basis));
     } else if (command.plan() == null) {
-      repair.awaitsDefaults = true;
+      repair.approved.awaitDefaults(true);
       repairStore.approve(repair);
     }
     repairStore.save(repair);
     return repair;
+  }
+
+  private static Cascade.Bounds boundsOf(Control.Decide command, Control.Basis basis) {
+    Ruling.Verdict first = command.verdicts().getFirst();
+    ObjectNode recast =
+        first.choice() == Ruling.Choice.EDIT
+            ? Json.read(first.input(), ObjectNode.class).retain("as")
+            : null;
+    return new Cascade.Bounds(basis.lastClock(), basis.spared(), recast);
   }
 
   /** Adds a page of decisions that one of a repair's orders has given. */
@@ -78,10 +77,7 @@ final class VerdictOrders {
   }
 
   private void note(Repair repair, List<Ruling.Verdict> verdicts, int order) {
-    for (Ruling.Verdict verdict : verdicts) {
-      repair.earliestClock = Math.min(repair.earliestClock, verdict.action().position().clock());
-      repair.latestClock = Math.max(repair.latestClock, verdict.action().position().clock());
-    }
+    RepairRange.cover(repair, verdicts);
     answers.note(repair, order, verdicts);
   }
 

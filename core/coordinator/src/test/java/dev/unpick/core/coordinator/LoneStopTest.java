@@ -21,7 +21,7 @@ final class LoneStopTest {
     var second = new SecondApproval(() -> safeguards, repairs, new LoneSpending(staging, () -> 1));
     Repair repair = repairs.create(List.of(), "decide", by("ann"), 1);
     for (String approver : List.of("ann", "bob")) {
-      repair.approvers.add(approver);
+      repair.approved.join(approver);
       repair.record("apply", by(approver), 2);
     }
     repairs.move(repair, Phase.DONE);
