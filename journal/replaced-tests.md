@@ -398,3 +398,10 @@ Another has read `OrdersInForce.note` and `StatusesOnlyMoveForward` as of 10772a
 The outbox's author has read the change to `CausedChanges`. It follows the manual, and allows one more only where a twin can split the move.
 
 `ReplicaThreadsTest.manyReplicasGetAFixedNumberOfThreads_andLeadersAreSpreadOverThem` tested how replicas were dealt out to threads. They now share a queue. Its successors bound the threads, and demand that a stuck replica holds up no other.
+
+## Added calls and hot keys
+
+| Test | Change | Why |
+|---|---|---|
+| Simulator: `Reach`, for `OutagesHoldUpLittle` | Where a service's calls to another could change, all its calls to that one count | **Weaker.** It follows the manual, whose rule changed [so that no value shows without an added call](added-calls-and-the-seal.md#the-rule) |
+| `UsedCellsTest.aJobKeepsOneEntryForAWideRow` | It lists the entries through another method | As strict: one entry, and now its cells too |

@@ -171,6 +171,21 @@ final class Reach {
         .put(new ActionId(partition, action.position()), new Step(code, writes));
   }
 
+  /** A call that a replay adds waits behind any other of its service to the same one. */
+  private List<String> callsAheadOf(Code code) {
+    List<String> targets = code.calls.stream().map(Reach::serviceOf).toList();
+    return codes.values().stream()
+        .filter(other -> other.service.equals(code.service))
+        .flatMap(other -> other.calls.stream())
+        .flatMap(call -> call.equals(ANY_HANDLER) ? targets.stream() : Stream.of(call))
+        .filter(call -> targets.contains(serviceOf(call)))
+        .toList();
+  }
+
+  private static String serviceOf(String callee) {
+    return callee.replaceFirst("\\..*", "");
+  }
+
   private void followBetweenKeys() {
     for (String name : absent) {
       Deployment service = catalog.serviceOrThrow(name);
@@ -188,6 +203,7 @@ final class Reach {
           reachedFields.addAll(code.writes);
           reachedFields.add(catalog.serviceOrThrow(code.service).cellName(RowRef.ANSWERS, 0));
           reachedCalls.addAll(code.calls);
+          reachedCalls.addAll(callsAheadOf(code));
           return true;
         });
   }
