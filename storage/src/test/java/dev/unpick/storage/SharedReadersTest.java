@@ -102,7 +102,8 @@ class SharedReadersTest {
     int key = random.nextInt(CYCLE * PER_BATCH - 5);
     int space = SPACES[random.nextInt(SPACES.length)];
     long before = store.lastBatch();
-    byte[] value = store.get(space, Keys.of((long) key));
+    byte[] name = Keys.of((long) key);
+    byte[] value = random.nextBoolean() ? store.get(space, name) : store.getAhead(space, name);
     List<Store.Entry> page = store.scan(space, Keys.of((long) key), null, 5);
     long after = store.lastBatch();
 

@@ -14,6 +14,11 @@ public interface StoreReader {
 
   byte @Nullable [] get(int space, byte[] key);
 
+  /** The same, for a key that another thread will soon ask for. */
+  default byte @Nullable [] getAhead(int space, byte[] key) {
+    return get(space, key);
+  }
+
   /**
    * The first entries with {@code from <= key < to}, in unsigned byte order, until the quota is
    * spent.

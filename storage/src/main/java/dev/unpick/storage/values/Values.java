@@ -36,6 +36,10 @@ public final class Values implements AutoCloseable {
   /** Newest first. All but the first are frozen. */
   private final List<Generation> generations = new ArrayList<>();
 
+  /** Generations are numbered in turn. */
+  private volatile long newestNumber;
+
+  private final ReadsAhead readsAhead;
   private final BytePages.Pool pool;
 
   /** How much reads have added to the newest generation since its size was last looked at. */
@@ -49,6 +53,7 @@ public final class Values implements AutoCloseable {
     bytesPerGeneration = budget.cacheBytes() / GENERATIONS;
     pool = new BytePages.Pool(bytesPerGeneration);
     generations.add(new Generation(pool));
+    readsAhead = new ReadsAhead(budget.filterBytes());
   }
 
   /** What is over a smaller budget is flushed and freed now, since no write may come to do it. */
@@ -122,14 +127,23 @@ public final class Values implements AutoCloseable {
     return rocks.mayHold(space, hash) ? cache(space, key, hash, rocks.get(space, key)) : null;
   }
 
-  /** For another thread than the owner. It leaves the cache as it is. */
-  public byte @Nullable [] getShared(int space, byte[] key) {
+  /**
+   * For another thread than the owner. It leaves the generations as they are.
+   *
+   * @param ahead whether to keep what RocksDB says for the next reader
+   */
+  public byte @Nullable [] getShared(int space, byte[] key, boolean ahead) {
     long hash = Keys.hash(key);
+    long generation = newestNumber;
     Buffered found = gate.read(() -> find(space, key, hash));
-    if (found != null) {
-      return found.value;
+    if (found != null || !rocks.mayHold(space, hash)) {
+      return found == null ? null : found.value;
     }
-    return rocks.mayHold(space, hash) ? gate.whileOpen(() -> rocks.get(space, key)) : null;
+    byte[] value = gate.whileOpen(() -> rocks.get(space, key));
+    if (ahead) {
+      readsAhead.put(space, key, hash, value, generation);
+    }
+    return value;
   }
 
   /** What the generations know of a key. It is fading if it is in the one that goes next. */
@@ -150,7 +164,11 @@ public final class Values implements AutoCloseable {
         return new Buffered(null, false);
       }
     }
-    return null;
+    // Any change since that read would be in a generation that is still here.
+    ReadsAhead.Read read = readsAhead.get(space, key, hash);
+    return read != null && read.generation() > newestNumber - generations.size()
+        ? new Buffered(read.value(), false)
+        : null;
   }
 
   /** Any thread may scan. */
@@ -196,10 +214,12 @@ public final class Values implements AutoCloseable {
   private void freeze() {
     Generation frozen = generations.getFirst();
     if (!frozen.spaces.isEmpty()) {
+      long number = newestNumber + 1;
       gate.change(
           () -> {
             frozen.flush = flushing.start(() -> rocks.write(frozen));
             generations.addFirst(new Generation(pool));
+            newestNumber = number;
           });
     }
   }

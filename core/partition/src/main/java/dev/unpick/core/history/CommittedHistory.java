@@ -92,6 +92,15 @@ public final class CommittedHistory extends HistoryView {
         : HistoryCodec.ACTION.decode(bytes);
   }
 
+  /** Reads what {@link History#index} will. */
+  public void prefetchIndex(Position position, long[] pairs) {
+    for (int i = 0; i < pairs.length; i += 2) {
+      if (replays(pairs[i]) != null) {
+        var _ = replays.get(pairs[i], position);
+      }
+    }
+  }
+
   @Override
   long nextRecord(long term, long mask, long afterClock) {
     return store.next(term, mask, afterClock);

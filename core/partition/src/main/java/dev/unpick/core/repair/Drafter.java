@@ -37,6 +37,7 @@ final class Drafter {
   private final JobContexts contexts;
   private final Findings findings;
   private final Publisher publisher;
+  private final ReadingAhead ahead;
 
   Drafter(
       Parts parts,
@@ -45,7 +46,9 @@ final class Drafter {
       RepairQueue queue,
       JobContexts contexts,
       Findings findings,
-      Publisher publisher) {
+      Publisher publisher,
+      Tallies tallies) {
+    ahead = new ReadingAhead(contexts, tallies);
     this.parts = parts;
     this.epoch = epoch;
     this.keys = keys;
@@ -78,6 +81,7 @@ final class Drafter {
       if (key.hot && taken.isEmpty() && first.equals(queue.lowMark())) {
         // It bounds the repair, so it shares its job with no other key.
         var alone = List.of(queue.take(key, bound, Quota.page(visits), through));
+        ahead.follow(key, VISITS_PER_STEP * steps);
         return new DraftJob(contexts.forJob(through), alone, visits, true, safe);
       }
       taken.add(queue.take(key, bound, quota, through));
@@ -86,6 +90,11 @@ final class Drafter {
     return taken.isEmpty()
         ? null
         : new DraftJob(contexts.forJob(through), taken, visits, false, safe);
+  }
+
+  /** For a worker that has nothing else to do. */
+  Jobs.@Nullable Job nextReadAhead(long through) {
+    return ahead.next(through);
   }
 
   private final class DraftJob implements Jobs.Job {
@@ -124,7 +133,7 @@ final class Drafter {
     @Override
     public void run(JobStore store) {
       bench = new JobResources(setting, store);
-      int spare = visits - taken.stream().mapToInt(each -> each.entries().size()).sum();
+      int spare = visits - given();
       for (RepairQueue.Taken each : taken) {
         TreeMap<Position, Visit> left = each.visits();
         Lease lease = each.lease();
@@ -161,7 +170,7 @@ final class Drafter {
       if (!first || (key.queue == null && outcome.visits.isEmpty())) {
         return false;
       }
-      storeBlocks();
+      beginMerge();
       Staging staging = parts.staging();
       for (Finding finding : done().findings()) {
         if (finding instanceof Finding.Drafted draft && draft.postings().length > 0) {
@@ -174,11 +183,16 @@ final class Drafter {
       return true;
     }
 
+    private int given() {
+      return taken.stream().mapToInt(each -> each.entries().size()).sum();
+    }
+
     private JobResources done() {
       return Objects.requireNonNull(bench);
     }
 
-    private void storeBlocks() {
+    private void beginMerge() {
+      findings.pace(done().visits(), taken.size(), Math.min(given(), visited));
       done()
           .writer()
           .finish((bytes, block) -> parts.history().revisions().put(epoch, block, bytes));
@@ -188,7 +202,7 @@ final class Drafter {
     public void merge(long now) {
       JobResources done = done();
       if (!handedBack) {
-        storeBlocks();
+        beginMerge();
       }
       findings.take(done.visits(), done.executions());
       parts.workers().visited(visited);

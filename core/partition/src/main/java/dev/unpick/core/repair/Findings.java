@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.history.CommittedHistory;
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
@@ -70,6 +71,12 @@ final class Findings {
     this.scouting = scouting;
   }
 
+  /** Call it before the next job starts. See {@link RunAheadWindow#given}. */
+  void pace(Visits visits, int keys, int given) {
+    scouting.given(keys, given);
+    visits.forEachJudged(scouting::visited);
+  }
+
   /** Call it before a job's findings are taken. */
   void take(Visits visits, long executions) {
     parts.serials().storeDrawn();
@@ -80,7 +87,6 @@ final class Findings {
     visits.forEachRedrafted(drafts::put);
     visits.forEachChange(tallies::countChange);
     visits.forEachRedrafted((position, _, _) -> missed.redrafted(position));
-    visits.forEachJudged(scouting::visited);
     overtaker.judged(visits);
     queue.used().add(visits.uses());
   }
@@ -95,9 +101,11 @@ final class Findings {
 
   /** For a job's thread: reads what taking its findings will. */
   void prefetch(List<Finding> found, StoreReader store) {
+    CommittedHistory history = parts.history().committedIn(store);
     for (Finding finding : found) {
       if (finding instanceof Finding.Drafted draft) {
         forecasts.prefetch(draft, store);
+        history.prefetchIndex(draft.action().position(), draft.postings());
       }
     }
   }

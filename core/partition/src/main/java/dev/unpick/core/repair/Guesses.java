@@ -132,8 +132,8 @@ final class Guesses {
   }
 
   private void queue(Action action, Visit.Offer offer) {
-    queue.add(
-        action.key(), action.position(), Visit.of(offer, offer.created() == null ? action : null));
+    boolean keeps = offer.created() == null && !queue.isAmple();
+    queue.add(action.key(), action.position(), Visit.of(offer, keeps ? action : null));
   }
 
   private void set(Position position, Visit.@Nullable Offer real) {

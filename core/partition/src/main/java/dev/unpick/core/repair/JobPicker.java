@@ -93,6 +93,7 @@ final class JobPicker {
     }
     job = drafter.next(end, width, through, frontier, scouting.safe());
     // However much is queued, it may all be waiting for a sweep.
-    return job != null ? job : sweeps.next(queue.lowMark(), width, through);
+    job = job != null ? job : sweeps.next(queue.lowMark(), width, through);
+    return job != null ? job : drafter.nextReadAhead(through);
   }
 }

@@ -166,7 +166,7 @@ public final class RepairAttempt {
     arrivals =
         new Arrivals(
             parts, space, number, messenger.links(), amendments, notices, redoing, overtaker);
-    var drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
+    var drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher, tallies);
     var draftSpiller =
         new DraftSpiller(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
     sources = List.of(previews, beforeNewFields, patchScan, redoing);

@@ -140,6 +140,12 @@ final class RepairQueue {
     return ~low;
   }
 
+  /** How many of a key's visits are at or before a position. */
+  static int countThrough(OpenKey key, Position position) {
+    int index = indexOf(key, position);
+    return index < 0 ? ~index : index + 1;
+  }
+
   private void file(OpenKey key, int index, PendingLog.Entry<Queued> entry) {
     Queued queued = entry.item();
     if (key.queue == null) {

@@ -20,8 +20,23 @@ final class RunAheadWindow {
   /** No key gets further ahead of its partition's other keys than this many slices of visits. */
   private static final int FRONT_SLICES = 32;
 
-  /** Or this many times as far, while hardly any visit is a repeat. More jobs then run at once. */
+  /**
+   * Or this many times as far, so that more jobs run at once. That is only while hardly any visit
+   * is a repeat, and most were queued: one that leads to many more stands for a long stretch.
+   */
   private static final int MOST_FRONTS = 4;
+
+  /**
+   * Repeats come in bursts, and one narrow partition holds all others up. So it stays this wide for
+   * as long as its first visits have paid for the repeats.
+   */
+  private static final int PAID_SLICES = 32;
+
+  private static final int REPEATS_PER_VISIT = 2;
+  private static final int MOST_CREDIT_SLICES = 256;
+
+  /** A job with fewer earns nothing. Its damage may be a chain, which only a narrow bound shows. */
+  private static final int MANY_KEYS = 8;
 
   private static final int FIRST_SLICES = 16;
   private static final int SHRINK = 4;
@@ -56,6 +71,9 @@ final class RunAheadWindow {
   private int visits;
 
   private int repeats;
+  private int queued;
+  private int credit;
+  private boolean broad;
   private boolean heldUp;
 
   RunAheadWindow(int sliceSteps) {
@@ -101,6 +119,12 @@ final class RunAheadWindow {
     }
   }
 
+  /** The next visits are those of one job, for some keys. So many were queued before it began. */
+  void given(int keys, int count) {
+    broad = keys >= MANY_KEYS;
+    queued += count;
+  }
+
   /** Notes a visit. Returns true now and then while even the narrowest bound is wasteful. */
   boolean visited(Position position) {
     // A small repair does not pay for the table.
@@ -114,6 +138,8 @@ final class RunAheadWindow {
       boolean repeat = visitedHashes[slot] == (int) hash;
       repeats += repeat && visits >= 0 ? 1 : 0;
       repeatsAhead += repeat ? 1 : 0;
+      int earned = repeat ? -1 : visits >= 0 && broad ? REPEATS_PER_VISIT : 0;
+      credit = Math.clamp(credit + earned, 0, MOST_CREDIT_SLICES * slice);
       visitedHashes[slot] = (int) hash;
     }
     began(position);
@@ -124,7 +150,13 @@ final class RunAheadWindow {
 
   private boolean adapt() {
     int percent = 100 * repeats / visits;
-    fronts = Math.clamp(fronts + (width == FREE && percent < HARDLY_ANY ? 1 : -1), 1, MOST_FRONTS);
+    boolean widens = width == FREE && percent < HARDLY_ANY && 5 * queued >= 4 * visits;
+    fronts = widens ? Math.min(fronts + 1, MOST_FRONTS) : 1;
+    int paid = PAID_SLICES * slice;
+    if (percent > WASTEFUL && credit >= Math.min(width, paid)) {
+      resize(width == FREE ? 2 * paid : Math.clamp(width / 2, Math.min(paid, width), width));
+      return false;
+    }
     boolean stuck = percent > WASTEFUL && width <= narrowest;
     if (stuck) {
       resize(percent > FUTILE ? FEW : width);
@@ -147,6 +179,7 @@ final class RunAheadWindow {
     shrinks += next < width ? 1 : 0;
     visits = next < width ? -next : 0;
     repeats = 0;
+    queued = 0;
     heldUp = false;
     width = next;
     if (width == FREE) {

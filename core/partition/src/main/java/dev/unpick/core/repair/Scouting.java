@@ -102,6 +102,11 @@ final class Scouting {
         : pace.width();
   }
 
+  /** See {@link RunAheadWindow#given}. */
+  void given(int keys, int visits) {
+    pace.given(keys, visits);
+  }
+
   /** Notes a visit. One that had to ask for a cell is not complete. */
   void visited(Position position, boolean complete) {
     boolean predicted = !predictedThrough.isBefore(position);

@@ -26,12 +26,18 @@ public final class JobStore implements StoreReader {
 
   private final Prefetched prefetched;
   private boolean keepsReads;
+  private boolean ahead;
 
   public JobStore(StoreReader store, Workers workers, Prefetched prefetched) {
     this.prefetched = prefetched;
     this.store = store;
     this.workers = workers;
     allowance = workers.jobBytes();
+  }
+
+  /** All that it reads from now on is for another job. */
+  void readAhead() {
+    ahead = true;
   }
 
   void hold(long more) {
@@ -74,7 +80,7 @@ public final class JobStore implements StoreReader {
 
   @Override
   public byte @Nullable [] get(int space, byte[] key) {
-    byte[] value = weighed(() -> store.get(space, key));
+    byte[] value = weighed(() -> ahead ? store.getAhead(space, key) : store.get(space, key));
     if (keepsReads) {
       prefetched.add(space, key, value);
     }
