@@ -72,6 +72,10 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} is behind its attached database"}
+      - alert: UnpickErasureWaits
+        expr: max without (instance) (unpick_erasures_oldest_seconds) >= 900
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.group }} has yet to delete the rows of erased keys"}
       - alert: UnpickDecisionsOld
         expr: max by (job, cluster, namespace, group) (unpick_decisions_oldest_seconds) >= 86400
         labels: {severity: warning}

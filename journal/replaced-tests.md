@@ -389,6 +389,18 @@ The reader changed two checks itself:
 | `OrdersInForce` | It ignored every repair with the order `lost`. In seed 223831168323 of `--restarts` a resume lost a repair's stop, and the operator applied it again | Such a repair counts, so the oracle demands its amendments |
 | `CausedChanges` | In seed 112641028549 a posting got another reference, and another action's posting took over the reversal. That is two moves | It counts twice, but only if another effect has changed under one of the two references |
 
+## Erasure
+
+No check has changed for a run without erasures. With them:
+
+| Check | Now |
+|---|---|
+| `EffectsHappenOnce` | An effect that a repair has changed need not be put right if its key was erased since. `ErasedStaysErased` demands that no step leaves for it |
+| `NoSavedWriteIsLost` | An erasure is no client's write |
+| `OrdersAreAsGiven` | A listed input may be hidden if it names an erased key, or has expired. The oracle still gets it whole |
+| `OutagesHoldUpLittle` | An erasure writes every field of its key, so it waits if any of those does |
+| `verify` | An erasure of its key closes an effect's status, as a person's word does |
+
 ## Bystanders
 
 `PlansInOutagesTest.norDoesOneThatIsOnlySlowToBeDraftedAgain` held the repair of a partition that had nothing to draft, which no longer needs a turn. The agent now has a write there. Its assertions are the same.

@@ -1117,6 +1117,33 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/RestoreStatus"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/erasures:
+    get:
+      operationId: listErasures
+      summary: The orders to erase, newest first, and when each one's last byte is gone
+      x-roles: [operator, auditor]
+      parameters:
+        - {name: before, in: query, schema: {type: integer}, description: "Only erasures with a lower id"}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ErasureListing"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: erase
+      summary: Delete some keys' rows for good, and hide their history until it expires
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Erase"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/webhooks:
     get:
       operationId: listWebhooks
@@ -1563,6 +1590,9 @@ components:
     OpenEffects: {x-record: dev.unpick.client.wire.Backups$OpenEffects}
     ReleaseRestore: {x-record: dev.unpick.client.wire.Backups$Release}
     RestoreStatus: {x-record: dev.unpick.model.view.RestoreStatus}
+    Erase: {x-record: dev.unpick.client.wire.Erasures$Erase}
+    Erasure: {x-record: dev.unpick.model.view.Erasure}
+    ErasureListing: {x-record: dev.unpick.client.wire.Erasures$Listing}
     AddWebhook: {x-record: dev.unpick.client.wire.Webhooks$Add}
     AddedWebhook: {x-record: dev.unpick.client.wire.Webhooks$Added}
     RemoveWebhook: {x-record: dev.unpick.client.wire.Webhooks$Remove}

@@ -35,6 +35,7 @@ import dev.unpick.cli.repair.RevokeCommand;
 import dev.unpick.cli.repair.UnblockCommand;
 import dev.unpick.cli.repair.VerifyCommand;
 import dev.unpick.cli.transfer.AmendCommand;
+import dev.unpick.cli.transfer.EraseCommand;
 import dev.unpick.cli.transfer.ExportCommand;
 import dev.unpick.cli.transfer.HoldsCommand;
 import dev.unpick.cli.transfer.ImportCommand;
@@ -84,6 +85,8 @@ import picocli.CommandLine.TypeConversionException;
       EditCommand.class,
       ImportCommand.class,
       ExportCommand.class,
+      EraseCommand.class,
+      EraseCommand.ListAll.class,
       MirrorCommand.class,
       AttachCommand.class,
       DeployCommand.class,

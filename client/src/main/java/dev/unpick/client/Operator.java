@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.client.wire.Backups;
 import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.client.wire.Erasures;
 import dev.unpick.client.wire.NodeList;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.client.wire.Webhooks;
@@ -11,6 +12,7 @@ import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.Erasure;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.RestoreStatus;
@@ -138,6 +140,16 @@ public final class Operator {
   public CompletableFuture<AuditEntry> noteVerification(long repair, Orders.NoteVerification note) {
     return client.call(
         token, "POST", "/v1/repairs/" + repair + "/verifications", note, AuditEntry.class);
+  }
+
+  /** Nothing takes it back. The answer comes once the order is stored. */
+  public CompletableFuture<Erasure> erase(Erasures.Erase order) {
+    return client.call(token, "POST", "/v1/erasures", order, Erasure.class);
+  }
+
+  public CompletableFuture<Erasures.Listing> erasures(long beforeId, int limit) {
+    String path = "/v1/erasures?before=" + beforeId + "&limit=" + limit;
+    return client.call(token, "GET", path, null, Erasures.Listing.class);
   }
 
   public CompletableFuture<Webhooks.Added> addWebhook(Webhooks.Add order) {

@@ -3,6 +3,7 @@
 import { get } from "./api.js";
 import { backupCard } from "./backup.js";
 import { card, empty, h, region, table } from "./dom.js";
+import { erasuresCard } from "./erasures.js";
 import { badge, count, duration, plural } from "./format.js";
 import { liveTraffic, millis } from "./live.js";
 import { webhooksCard } from "./webhooks.js";
@@ -144,5 +145,6 @@ export function clusterPage(page) {
     card("Placement", topology),
     backupCard(page),
     webhooksCard(page),
+    erasuresCard(page),
   ];
 }

@@ -172,6 +172,19 @@ class ConsoleOrdersTest {
   }
 
   @Test
+  void aKeyIsErased() throws IOException {
+    start(Shop.SERVICES);
+    insert("ann", "tea");
+    visit("cluster");
+    browser.click("Erase keys…");
+    browser.type("places", "shop");
+    browser.type("keys", "tea");
+    browser.type("reason", "Asked");
+    browser.click("Erase");
+    browser.sees("1 key in shop", "erased", "Not reached");
+  }
+
+  @Test
   void noAmendmentIsLost_andNoneIsAppliedUnseen() throws Exception {
     start(Shop.SERVICES);
     List<ActionId> actions =

@@ -324,6 +324,8 @@ class ContractTest {
         "{'result':'wrong','report':'%1$s','signer':'%1$s','reason':'r'}"
             .formatted("0".repeat(64)));
     assertThat(call(operator, "listVerifications", "1", "").path("entries")).hasSize(1);
+    call(operator, "erase", "", "{'places':['shop'],'keys':['nobody'],'reason':'r'}");
+    call(operator, "listErasures", "", "");
     call(operator, "listWebhooks", "", "");
     call(operator, "removeWebhook", "h", "{'reason':'r'}");
     call(operator, "move", "1", "{'reason':'r'}");

@@ -192,6 +192,7 @@ final class Deployed {
     int version = active.versionOf(action.handler());
     if (action.version() == version
         || Bundles.isOne(action)
+        || action.isErasure()
         || action.handler().equals(Action.EDIT)) {
       return true;
     }

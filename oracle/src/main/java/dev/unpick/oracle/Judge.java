@@ -32,6 +32,9 @@ final class Judge {
     if (Bundles.isOne(here.action())) {
       return Bundles.judge(here.action().run(), world);
     }
+    if (here.action().isErasure()) {
+      return world.erasures.judge(here, world.rows(here.partition()));
+    }
     Subject subject = rulings.moves.whole(here, rulings);
     if (thorough && !subject.recorded().revisions().isEmpty()) {
       revisedKeys.add(List.of(subject.partition(), subject.action().key()));

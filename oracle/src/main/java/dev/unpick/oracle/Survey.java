@@ -11,6 +11,7 @@ record Survey(
     Histories histories,
     Histories baseline,
     Watched watched,
+    Erasures erasures,
     Exemptions exemptions,
     Scratch scratch) {
   /**
@@ -26,19 +27,23 @@ record Survey(
       Executor readers) {
     var watched = new Watched(scratch, windowActions, histories.actionsEver());
     var exemptions = new Exemptions(catalog, histories, unfinishedRepairs, scratch);
+    var erasures = new Erasures();
     Feed.onEach(
         histories.stores(),
         readers,
         (partition, _) ->
             watched.survey(
                 histories.feed(partition, Runnable::run),
-                entry -> exemptions.note(partition, entry)));
-    return new Survey(catalog, histories, baseline, watched, exemptions, scratch);
+                entry -> {
+                  exemptions.note(partition, entry);
+                  erasures.survey(partition, entry.action());
+                }));
+    return new Survey(catalog, histories, baseline, watched, erasures, exemptions, scratch);
   }
 
   /** As it was before the first action. */
   World newWorld(Executor readers) {
-    var world = new World(catalog, watched.afresh(), scratch);
+    var world = new World(catalog, watched.afresh(), erasures.afresh(), scratch);
     if (baseline.fromClock() > 0) {
       Feed.onEach(
           baseline.stores(),

@@ -28,11 +28,13 @@ final class World {
 
   private final Catalog catalog;
   private final Watched watched;
+  final Erasures erasures;
   private final List<Rows> rows;
   private final Lookback lookback;
 
   /** For a replay in serial order, where a row that is not watched is always read as it is now. */
-  World(Catalog catalog, Watched watched, Scratch scratch) {
+  World(Catalog catalog, Watched watched, Erasures erasures, Scratch scratch) {
+    this.erasures = erasures;
     this.catalog = catalog;
     this.watched = watched;
     this.rows =
@@ -55,6 +57,7 @@ final class World {
   World(World shared, Lookback lookback) {
     this.catalog = shared.catalog;
     this.watched = shared.watched;
+    this.erasures = shared.erasures;
     this.rows = shared.rows;
     this.lookback = lookback;
   }
@@ -122,6 +125,7 @@ final class World {
   /** Gives a row the cells that it had before the first action of the replay. */
   void start(int partition, RowRef row, Cells cells) {
     rows(partition).put(row, cells);
+    erasures.written(partition, row);
     watched.written(partition, row, Position.START, cells);
   }
 
@@ -131,6 +135,7 @@ final class World {
       if (!write.dormant()) {
         Cells cells = after(own.get(write.row()), write);
         own.put(write.row(), cells);
+        erasures.written(partition, write.row());
         watched.written(partition, write.row(), position, cells);
       }
     }

@@ -73,6 +73,9 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Saves a snapshot through the listener, and drops the log up to the snapshot before it. */
   CompletableFuture<Boolean> snapshot();
 
+  /** Has later entries go to new files, so that snapshots can drop all that came before. */
+  void endFiles();
+
   /** Starts handing leadership over. False if it could not start. */
   boolean transferLeadership(String node);
 

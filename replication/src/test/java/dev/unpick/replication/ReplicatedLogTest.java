@@ -4,6 +4,7 @@ import static dev.unpick.replication.TestNode.stagedName;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -34,6 +35,30 @@ class ReplicatedLogTest {
       group.start("a");
       group.write("4");
       group.awaitEverywhere("1", "2", "3", "4");
+    }
+  }
+
+  @Test
+  void onceItsFilesHaveEndedSnapshotsDropEveryEarlierEntry() throws IOException {
+    try (var group = new TestGroup(root, "a").startAll()) {
+      group.write("secret");
+      group.leader().log.endFiles();
+      for (String entry : List.of("1", "2", "3")) {
+        group.write(entry);
+        group.leader().log.endFiles();
+        assertThat(group.leader().log.snapshot().join()).isTrue();
+      }
+      group.write("4");
+      group.kill("a");
+
+      var logs = new StringBuilder();
+      for (var file : FileUtils.listFiles(root.toFile(), new String[] {"log1"}, true)) {
+        logs.append(FileUtils.readFileToString(file, StandardCharsets.ISO_8859_1));
+      }
+      assertThat(logs.indexOf("secret")).isNegative();
+      assertThat(logs.indexOf("4")).isPositive();
+      group.start("a");
+      group.awaitEverywhere("secret", "1", "2", "3", "4");
     }
   }
 

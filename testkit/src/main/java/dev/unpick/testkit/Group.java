@@ -258,6 +258,7 @@ public final class Group {
     goBackTo(pointAt(cutMicros));
     if (number == Catalog.COORDINATOR) {
       new OrdersAfterCut(store).saveMoves(later, store, this::commit);
+      new OrdersAfterCut(store).saveErasures(later, store, this::commit);
     }
   }
 

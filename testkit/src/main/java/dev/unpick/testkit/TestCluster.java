@@ -8,6 +8,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.ErasureCommand;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
@@ -20,6 +21,7 @@ import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.Erasure;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.QuestionItem;
@@ -38,6 +40,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +61,7 @@ public final class TestCluster {
   private static final int DEFAULT_PARTITIONS = 2;
   private static final int PAGE = 100;
   private static final Duration POLL = Duration.ofMillis(20);
+  private static final long STRIDE_MICROS = TimeUnit.HOURS.toMicros(6);
 
   private final Determinism determinism = new Determinism();
   private final MemoryCluster cluster;
@@ -214,6 +218,43 @@ public final class TestCluster {
   /** Applies verdicts, such as {@link Decision#keep}, in a follow-up repair. */
   public RepairView decide(Ruling.Verdict... verdicts) {
     return finish(order(new Control.Decide(author(), null, List.of(verdicts))));
+  }
+
+  /** Erases keys in some services, and runs until their rows are deleted. */
+  public Erasure erase(List<String> places, String... keys) {
+    long id = startErasing(places, keys).id();
+    Instant deadline = now().plus(MemoryCluster.PATIENCE);
+    while (erasure(id).state() == Erasure.State.ERASING && now().isBefore(deadline)) {
+      cluster.timeline().runFor(POLL);
+    }
+    settle();
+    return erasure(id);
+  }
+
+  public Erasure startErasing(List<String> places, String... keys) {
+    return asOperator().erase(new ErasureCommand.Erase(author(), places, List.of(keys), 0));
+  }
+
+  public Erasure erasure(long id) {
+    return asOperator().erasures(id + 1, 1).getFirst();
+  }
+
+  /** Lets time pass in steps, so that history expires as it would. */
+  public void advanceTo(long micros) {
+    for (Timeline timeline = cluster.timeline(); timeline.now() < micros; ) {
+      advance(Duration.of(Math.min(micros - timeline.now(), STRIDE_MICROS), ChronoUnit.MICROS));
+      timeline.runFor(Duration.ofSeconds(3));
+    }
+  }
+
+  /** Where a text is still stored. It finds what handlers have copied from an erased key. */
+  public List<String> placesOf(String text) {
+    var places = new ArrayList<String>();
+    for (Group group : cluster.groups()) {
+      String name = cluster.catalog().groupName(group.number());
+      StoredText.find(group, text).forEach(place -> places.add(name + ": " + place));
+    }
+    return places;
   }
 
   /** Lets the outside effects of all repairs leave, though open decisions could change them. */

@@ -3,6 +3,8 @@ package dev.unpick.verify;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.EffectViews;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.ErasedKeys;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
@@ -63,6 +65,7 @@ final class RevisionScan {
   private void scan(int partition) {
     Store store = copy.partitions().get(partition - 1);
     Outbox outbox = Outbox.reading(store, copy.catalog(), partition);
+    var erased = new ErasedKeys(new Staging(store, 0, 1), false);
     new Archive(store)
         .forEachRevised(
             entry -> {
@@ -78,7 +81,8 @@ final class RevisionScan {
                         .views()
                         .offshootsOf(repair, effect)
                         .forEach(it -> countEffect(it.id(), it));
-                    if (!isBorneOut(outbox.views(), effect, entry.current())) {
+                    boolean isErased = erased.hides(entry.action().key(), id.position());
+                    if (!isBorneOut(outbox.views(), effect, entry.current(), isErased)) {
                       unsupportedEffects.increment();
                     }
                   }
@@ -90,9 +94,9 @@ final class RevisionScan {
 
   /**
    * Unless a later repair has taken it over, the outbox must aim at what history has now. Only a
-   * person can close a status short of that.
+   * person or an erasure can close a status short of that.
    */
-  private boolean isBorneOut(EffectViews views, EffectId effect, Run current) {
+  private boolean isBorneOut(EffectViews views, EffectId effect, Run current, boolean isErased) {
     EffectView listed = views.find(repair, effect);
     if (listed == null || !views.wasLastChangedBy(effect, repair)) {
       return true;
@@ -106,6 +110,7 @@ final class RevisionScan {
     Status unmet = views.unmet(effect);
     return Objects.equals(listed.right(), right)
         && (unmet == null
+            || isErased
             || unmet == Status.PENDING
             || unmet == Status.AWAITING_DECISION
             || Stream.concat(Stream.of(listed), views.offshootsOf(repair, effect).stream())

@@ -2,7 +2,9 @@ package dev.unpick.attach.feed;
 
 import static dev.unpick.model.attach.Sync.NO_VERSION;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.unpick.attach.erase.Erasures;
 import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Edit;
 import dev.unpick.attach.journal.Journal;
@@ -26,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reports each commit once and in order. Where it goes on is Unpick's to say. */
 public final class Feeder {
@@ -49,6 +52,7 @@ public final class Feeder {
   private final long id;
   private final Function<Sync, Synced> partition;
   private final Blocker blocker;
+  private final Erasures erasures;
   private final ArrayDeque<Commit> unsent = new ArrayDeque<>();
   private final Set<Long> namedLayouts = new HashSet<>();
   private Synced state;
@@ -70,6 +74,7 @@ public final class Feeder {
     this.partition = partition;
     journal = new Journal(sql, packer.layouts());
     this.blocker = blocker;
+    erasures = new Erasures(sql, packer);
     Sessions.pinText(sql);
     state = partition.apply(Sync.asking(id));
     if (journal.hasLost(new Sync.Mark(state.number(), state.micros()))
@@ -85,6 +90,7 @@ public final class Feeder {
   /** Does what there is to do. Returns whether there is more at once. */
   public boolean work() throws SQLException {
     boolean blocks = blockedVersion != state.revocations() && blocker.enforces(state.revocations());
+    long most = erase();
     long last = packer.pack();
     if (blocks) {
       blockedVersion = state.revocations();
@@ -92,12 +98,25 @@ public final class Feeder {
     }
     long before = state.number();
     enforced = before >= blockedAfter ? blockedVersion : enforced;
-    report(last);
+    Synced.Erasing due = state.erasing();
+    boolean names = due != null && before >= most && !due.part().tables().isEmpty();
+    report(last, most, names ? erasures.report(requireNonNull(due)) : null);
     tidy();
-    return state.number() > before && (state.number() < last || enforced != blockedVersion);
+    return names
+        || (state.number() > before && (state.number() < last || enforced != blockedVersion));
   }
 
-  private void report(long last) throws SQLException {
+  /** Returns the last number that may be reported, so that Unpick erases at the same place. */
+  private long erase() throws SQLException {
+    Synced.Erasing due = state.erasing();
+    if (due == null) {
+      return Long.MAX_VALUE;
+    }
+    unsent.clear();
+    return requireNonNullElse(erasures.carryOut(due.part()), Long.MAX_VALUE);
+  }
+
+  private void report(long last, long most, Sync.@Nullable Erased erased) throws SQLException {
     if (unsent.isEmpty() && state.number() < last) {
       unsent.addAll(journal.from(state.number() + 1));
       if (unsent.element().number() != state.number() + 1) {
@@ -113,7 +132,7 @@ public final class Feeder {
     for (var next = unsent.iterator(); next.hasNext() && cells < CELLS_PER_REPORT; ) {
       Commit commit = next.next();
       chars += commit.edits().stream().mapToLong(Edit::chars).sum();
-      if (chars > CHARS_PER_REPORT && !entries.isEmpty()) {
+      if (commit.number() > most || (chars > CHARS_PER_REPORT && !entries.isEmpty())) {
         break;
       }
       for (Edit edit : Stream.concat(commit.edits().stream(), commit.seen().stream()).toList()) {
@@ -141,7 +160,8 @@ public final class Feeder {
     boolean current = state.number() + entries.size() >= last;
     long before = state.number();
     state =
-        partition.apply(Sync.feeding(id, enforced, List.copyOf(shapes.values()), entries, current));
+        partition.apply(
+            Sync.feeding(id, enforced, List.copyOf(shapes.values()), entries, current, erased));
     if (state.number() > before) {
       namedLayouts.addAll(shapes.keySet());
     } else if (state.number() < before) {
@@ -162,6 +182,9 @@ public final class Feeder {
     if (System.nanoTime() - expiredNanos >= EXPIRY_PAUSE.toNanos()) {
       expiredNanos = System.nanoTime();
       journal.expireBefore(state.oldest());
+      if (state.erasing() == null) {
+        erasures.expire();
+      }
     }
   }
 }

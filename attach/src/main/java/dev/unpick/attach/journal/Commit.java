@@ -1,8 +1,10 @@
 package dev.unpick.attach.journal;
 
+import dev.unpick.model.attach.RowName;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A transaction in the journal, or one part of a large one. For each row, numbers follow the order
@@ -35,6 +37,24 @@ public record Commit(
 
   public boolean isUndo() {
     return reaches != 0;
+  }
+
+  Commit without(Set<RowName> rows) {
+    return new Commit(
+        number,
+        xid,
+        part,
+        last,
+        micros,
+        beganMicros,
+        role,
+        labels,
+        receipts,
+        reaches,
+        unreadable,
+        edits.stream().filter(it -> !rows.contains(it.row())).toList(),
+        triggered,
+        seen.stream().filter(it -> !rows.contains(it.row())).toList());
   }
 
   void write(Encoder out) {

@@ -6,6 +6,7 @@ import dev.unpick.model.attach.RowName;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.postgres.Sql;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -14,10 +15,13 @@ import java.nio.ByteBuffer;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +116,48 @@ public record Journal(Sql sql, Layouts layouts) {
           "select body, format from unpick.journal where last = any (?::bigint[]) order by last",
           row -> unpack(row, from, through, sink),
           chunks.subList(at, Math.min(at + CHUNKS_PER_QUERY, chunks.size())));
+    }
+  }
+
+  /**
+   * Takes all that it has of some rows out of it, up to the end of a chunk.
+   *
+   * @param maybeSeen whether witnesses may have shown them, which no hash tells
+   */
+  public void strip(Set<RowName> rows, boolean maybeSeen, long through) throws SQLException {
+    var numbers = new TreeSet<Long>();
+    scan(
+        0,
+        through,
+        maybeSeen ? null : rows,
+        commit -> {
+          if (Stream.concat(commit.edits().stream(), commit.seen().stream())
+              .anyMatch(edit -> rows.contains(edit.row()))) {
+            numbers.add(commit.number());
+          }
+        });
+    while (!numbers.isEmpty()) {
+      long chunk =
+          sql.number("select min(last) from unpick.journal where last >= ?", numbers.first());
+      var body = new Encoder();
+      var hashes = new HashSet<Integer>();
+      InboxReader.Sink writer =
+          commit -> {
+            Commit rest = commit.without(rows);
+            rest.write(body);
+            rest.edits().forEach(edit -> hashes.add(hashOf(edit.row())));
+          };
+      sql.forEach(
+          "select body, format from unpick.journal where last = ?",
+          row -> unpack(row, 0, chunk, writer),
+          chunk);
+      sql.run(
+          "update unpick.journal set rows = ?, body = ?, format = ? where last = ?",
+          Packer.pack(hashes),
+          Packer.deflate(body.toBytes()),
+          FORMAT,
+          chunk);
+      numbers.headSet(chunk, true).clear();
     }
   }
 

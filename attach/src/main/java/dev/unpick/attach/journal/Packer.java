@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 
@@ -21,6 +23,7 @@ public final class Packer {
   private final Layouts layouts;
   private final Encoder body = new Encoder();
   private final Set<Integer> rows = new HashSet<>();
+  private final Lock rewriting = new ReentrantLock(true);
   private long first;
   private long open;
   private long reaches;
@@ -46,6 +49,11 @@ public final class Packer {
 
   public Layouts layouts() {
     return layouts;
+  }
+
+  /** An erasure holds it, and so does whoever acts on what it has read of the journal. */
+  public Lock rewriting() {
+    return rewriting;
   }
 
   /** How many row changes it has packed. */
@@ -87,14 +95,12 @@ public final class Packer {
     if (body.size() == 0) {
       return;
     }
-    var hashes = ByteBuffer.allocate(Integer.BYTES * rows.size());
-    rows.forEach(hashes::putInt);
     sql.run(
         "insert into unpick.journal values (?, ?, nullif(?, 0), ?, ?, ?)",
         open,
         first,
         reaches,
-        hashes.array(),
+        pack(rows),
         deflate(body.toBytes()),
         Journal.FORMAT);
     body.clear();
@@ -102,7 +108,13 @@ public final class Packer {
     reaches = 0;
   }
 
-  private static byte[] deflate(byte[] plain) {
+  static byte[] pack(Set<Integer> hashes) {
+    var packed = ByteBuffer.allocate(Integer.BYTES * hashes.size());
+    hashes.forEach(packed::putInt);
+    return packed.array();
+  }
+
+  static byte[] deflate(byte[] plain) {
     var packed = new ByteArrayOutputStream();
     try (var deflater = new Deflater(Deflater.BEST_SPEED);
         var out = new DeflaterOutputStream(packed, deflater)) {

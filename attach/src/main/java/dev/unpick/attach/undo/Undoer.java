@@ -132,7 +132,12 @@ public final class Undoer {
     }
     due.sort(Comparator.comparingLong(unit -> unit.any().ends() ? 0 : unit.any().what().number()));
     if (!due.isEmpty()) {
-      carryOut(due);
+      packer.rewriting().lock();
+      try {
+        carryOut(due);
+      } finally {
+        packer.rewriting().unlock();
+      }
     }
     boolean crowded = units.size() >= CROWD;
     for (Unit unit : List.copyOf(units.values())) {

@@ -1,6 +1,15 @@
 -- Entries of the inbox that the adapter could not take. No undo of their transactions is made.
 create table if not exists unpick.unread (like unpick.inbox);
 
+-- The orders to erase, until no restore of Unpick can repeat them. xids are the transactions that
+-- deleted their rows, after the number since. Up to through, the journal has nothing of those.
+create table if not exists unpick.erasures (
+  stamp bigint primary key, until bigint not null, since bigint not null, xids bigint[] not null default '{}',
+  through bigint, rows bigint not null default 0, rowless int not null default 0, refusal text not null default '');
+create table if not exists unpick.erased (
+  stamp bigint references unpick.erasures on delete cascade, place bigint, generation bigint not null, key text not null,
+  primary key (stamp, place));
+
 -- A publication for all tables refuses changes to a table that has no identity.
 alter table unpick.installation replica identity full;
 alter table unpick.inbox replica identity full;

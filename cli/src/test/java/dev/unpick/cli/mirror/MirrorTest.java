@@ -82,6 +82,21 @@ class MirrorTest extends MirrorFixture {
   }
 
   @Test
+  void anErasedKeysRowsAreDeleted_andNoRepairBringsThemBack() throws Exception {
+    for (String key : List.of("ann", "ann/1", "bob")) {
+      test.as("clerk").insert(THING, key, Map.of("select", "right"));
+    }
+    test.as("bot").set(NOTE, "ann", "wrong");
+    mirror();
+
+    test.erase(List.of("Shop"), "ann");
+    test.revoke("bot");
+
+    mirror();
+    assertThat(things()).singleElement().asString().contains("bob");
+  }
+
+  @Test
   void whatWasMissedOrDroppedIsCopiedAgainAndWhatIsGoneIsDeleted() throws Exception {
     for (String key : List.of("a", "b", "c")) {
       test.as("ann").insert(THING, key, Map.of("select", key));

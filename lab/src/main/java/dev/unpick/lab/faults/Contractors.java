@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.Operator;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.Erasures;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.Testbed;
@@ -16,6 +17,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.Erasure;
 import dev.unpick.sdk.Field;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,12 +30,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One agent after another writes rows of its own, is revoked in part, is unblocked, and has its
- * work amended. What each row must hold follows from the orders and their answers alone, so this
- * needs neither the stores nor the oracle.
+ * work amended and erased. What each row must hold follows from the orders and their answers alone,
+ * so this needs neither the stores nor the oracle.
  */
 final class Contractors {
   private static final String NAME = "contractor-";
   private static final String BAD = "bad-";
+  private static final String LEAVER = "leaver-";
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
@@ -98,6 +101,7 @@ final class Contractors {
       awaitEnd(operator.unblock(agent, "Unblock " + agent));
       rows.add(insert(agent, BAD + "later-" + agent));
       amend(agent, rows.get(1), rows.get(2));
+      rows.addAll(erase(agent));
       rows.forEach(this::check);
       finished.addAll(rows);
       rounds++;
@@ -149,6 +153,44 @@ final class Contractors {
     amended.value = value;
   }
 
+  /** Erases two rows, while a repair is on its way to bring one of them back. */
+  private List<Row> erase(String agent) {
+    List<Row> rows =
+        List.of(insert(agent, LEAVER + agent), insert(agent, LEAVER + "gone-" + agent));
+    Row gone = rows.getLast();
+    ActionId delete =
+        saved(
+            gateway
+                .perform(Task.delete(agent, gone.field.table(), gone.key), "delete-" + gone.key)
+                .join());
+    var undo = new AmendmentOrder(List.of(Amendment.undo(delete)), "Amend " + agent, null, null);
+    CompletableFuture<RepairView> plan = operator.amend(undo);
+    UnpickClient.await(plan);
+    var order =
+        new Erasures.Erase(
+            rows.stream().map(row -> row.field.table().service()).toList(),
+            rows.stream().map(row -> row.key).toList(),
+            "Erase for " + agent);
+    long id = UnpickClient.await(operator.erase(order)).id();
+    awaitEnd(plan);
+    if (!Loops.await(() -> isErased(id), PATIENCE)) {
+      logbook.violation(Violation.HANGS, "Erasure " + id + " has not ended");
+    }
+    for (Row row : rows) {
+      row.value = null;
+      String shown = Json.write(bed.inspector().action(row.action));
+      if (shown.contains('"' + row.key)) {
+        logbook.violation(Violation.WRONG_ERASURES, "It is still shown: " + shown);
+      }
+    }
+    return rows;
+  }
+
+  private boolean isErased(long id) {
+    return UnpickClient.await(operator.erasures(id + 1, 1)).erasures().stream()
+        .anyMatch(it -> it.id() == id && it.state() == Erasure.State.ERASED);
+  }
+
   /** Approves it if it waits for that. */
   private RepairView awaitEnd(CompletableFuture<RepairView> given) {
     long id = UnpickClient.await(given).id();
@@ -182,8 +224,12 @@ final class Contractors {
 
   private Row insert(String agent, String key) {
     Field<?> field = Loops.pick(fields, random);
-    return switch (write(agent, field, key)) {
-      case Gateway.Saved(ActionId action) -> new Row(field, key, action);
+    return new Row(field, key, saved(write(agent, field, key)));
+  }
+
+  private static ActionId saved(Gateway.Result result) {
+    return switch (result) {
+      case Gateway.Saved(ActionId action) -> action;
       case Gateway.Refused(Problem problem, String detail) ->
           throw new RefusedException(problem, detail);
     };
@@ -200,7 +246,7 @@ final class Contractors {
     String value = found == null ? null : found.path(row.field.name()).asText();
     if (!Objects.equals(value, row.value)) {
       logbook.violation(
-          Violation.WRONG_PRECISE_REPAIRS,
+          row.key.startsWith(LEAVER) ? Violation.WRONG_ERASURES : Violation.WRONG_PRECISE_REPAIRS,
           "%s of %s is %s, and must be %s".formatted(row.field, row.key, value, row.value));
     }
   }

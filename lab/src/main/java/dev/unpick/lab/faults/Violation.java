@@ -25,6 +25,8 @@ enum Violation {
    * it.
    */
   WRONG_PRECISE_REPAIRS,
+  /** An erased row that is back, or whose history is shown. */
+  WRONG_ERASURES,
   STATUS_REGRESSIONS,
   NEEDLESS_DECISIONS,
   /** A write that was kept waiting although its partition had a working majority. */

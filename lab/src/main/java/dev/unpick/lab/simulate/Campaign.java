@@ -25,6 +25,7 @@ final class Campaign {
   private static final int PERCENT_WITH_PAYMENTS = 20;
   private static final int PERCENT_WITH_MISTAKES = 8;
   private static final int PERCENT_WITH_RESTARTS = 10;
+  private static final int PERCENT_WITH_ERASURES = 15;
 
   /**
    * A seed that failed.
@@ -58,6 +59,7 @@ final class Campaign {
   private boolean onlyPayments;
   private boolean onlyMistakes;
   private boolean onlyRestarts;
+  private boolean onlyErasures;
   private @Nullable Consumer<String> trace;
   private long finished;
   private long failures;
@@ -122,6 +124,12 @@ final class Campaign {
     return this;
   }
 
+  /** Gives every seed its run in which keys are erased, and no other. */
+  Campaign onlyErasures() {
+    onlyErasures = true;
+    return this;
+  }
+
   /** Has each run but the one about money tell what happens in it. */
   Campaign traced(Consumer<String> out) {
     trace = out;
@@ -135,6 +143,11 @@ final class Campaign {
     var runs = new ArrayList<>(Simulation.runsOf(seed));
     if (onlyMistakes) {
       return List.of(Feature.withMistakes(runs.getFirst()));
+    }
+    var erasures = new Dice(seed, "with erasures");
+    Set<Feature> withErasures = Feature.withErasures(runs.getFirst(), erasures);
+    if (onlyErasures) {
+      return List.of(withErasures);
     }
     var restarts = new Dice(seed, "steady restarts");
     Set<Feature> withRestarts = Feature.withRestarts(runs.getFirst(), restarts);
@@ -181,6 +194,9 @@ final class Campaign {
     }
     if (restarts.percent(PERCENT_WITH_RESTARTS)) {
       runs.add(withRestarts);
+    }
+    if (erasures.percent(PERCENT_WITH_ERASURES)) {
+      runs.add(withErasures);
     }
     return runs;
   }
@@ -240,6 +256,7 @@ final class Campaign {
               + seed
               + (onlyOutages ? " --outages" : onlyOvertaking ? " --overtaking" : "")
               + (onlyLosses ? " --losses" : "")
+              + (onlyErasures ? " --erasures" : "")
               + (onlyPayments ? " --payments" : "")
               + (onlyRestarts ? " --restarts" : "")
               + (onlyMistakes ? " --mistakes" : "");

@@ -125,7 +125,9 @@ final class Desk {
                 Doubt doubt = revised.standing().doubt();
                 if (keeps && doubt != null && dice.percent(50)) {
                   verdicts.add(new Ruling.Verdict(id, Ruling.Choice.KEEP, "", doubt.seen()));
-                } else if (!keeps && dice.percent(doubt == null ? 3 : 30)) {
+                } else if (!keeps
+                    && !revised.action().isErasure()
+                    && dice.percent(doubt == null ? 3 : 30)) {
                   verdicts.add(new Ruling.Verdict(id, Ruling.Choice.UNDO, "", 0));
                 }
               });

@@ -19,15 +19,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Promises 3 and 4, outside. A repair that is done lists every effect that it changed. In the end
- * each receiver holds what the oracle says, once, unless a person has been asked.
+ * each receiver holds what the oracle says, once, unless a person has been asked, or a repair has
+ * changed an effect of an erased key.
  *
  * <p>It must come after the checker that runs the oracle.
  */
@@ -40,7 +43,9 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   private final Replicas replicas;
   private final Repairs repairs;
   private final Losses losses;
+  private final Predicate<ActionId> isErased;
   private final List<Map.Entry<EffectId, Long>> words = new ArrayList<>();
+  private final Set<EffectId> everChanged = new HashSet<>();
   private final OutsideAudit audit = new OutsideAudit();
 
   EffectsHappenOnce(
@@ -49,7 +54,9 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
       Replicas replicas,
       Repairs repairs,
       Rollout rollout,
-      Losses losses) {
+      Losses losses,
+      Predicate<ActionId> isErased) {
+    this.isErased = isErased;
     this.losses = losses;
     heard = application.asHeard();
     changes =
@@ -101,6 +108,9 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   public void accept(Oracle.Effect effect) {
     long age = cluster.timeline().now() - effect.id().action().position().clock();
     boolean expired = age > TimeUnit.MICROSECONDS.convert(cluster.settings().retention());
+    if (!Objects.equals(effect.first(), effect.right())) {
+      everChanged.add(effect.id());
+    }
     if (expired) {
       audit.acceptExpired(effect);
     } else {
@@ -172,6 +182,8 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
 
   @Override
   public void ended() {
+    everChanged.addAll(losses.revisions.all().stream().map(it -> it.id()).toList());
+    everChanged.stream().filter(it -> isErased.test(it.action())).forEach(audit::resolved);
     changes.ended();
     words.forEach(word -> checkListed(word.getKey(), word.getValue()));
     OutsideAudit.Report report = audit();

@@ -92,7 +92,9 @@ enum Feature {
   /** Orders are taken back at once, amid a slow repair or while partitions are down. */
   MISTAKES(0),
   /** The run is a {@link PaymentStory}, which draws its own faults. */
-  PAYMENTS(0);
+  PAYMENTS(0),
+  /** Keys are erased amid all the rest. See {@link PrivacyDesk}. */
+  ERASURES(0);
 
   private final int percent;
 
@@ -196,6 +198,18 @@ enum Feature {
     Set<Feature> more = EnumSet.of(MISTAKES, OVERTAKING, PATCHES, DEPLOYMENTS, STOPS);
     more.addAll(drawn);
     return more;
+  }
+
+  /** The features of one more run, in which keys are erased, most often amid losses or outages. */
+  static Set<Feature> withErasures(Set<Feature> drawn, Dice dice) {
+    Set<Feature> more = EnumSet.of(ERASURES, DELETES, EFFECTS, REINSTATEMENT);
+    more.addAll(drawn);
+    return switch (dice.below(8)) {
+      case 0, 1, 2 -> withLosses(more, dice);
+      case 3 -> withLongOutages(more, dice);
+      case 4 -> withOvertaking(more, dice);
+      default -> more;
+    };
   }
 
   /** The features of one more run, in which tokens have labels. */

@@ -38,7 +38,7 @@ final class NoSavedWriteIsLost implements Checker {
   public void committed(int partition, Batch batch) {
     for (Batch.Append append : batch.records()) {
       Action action = HistoryCodec.ACTION.decode(append.bytes());
-      if (action.origin() instanceof Origin.Request request) {
+      if (action.origin() instanceof Origin.Request request && !action.isErasure()) {
         Action earlier = recorded.put(request.idempotencyKey(), action);
         require(earlier == null, () -> "One request ran twice: " + earlier + " and " + action);
       }

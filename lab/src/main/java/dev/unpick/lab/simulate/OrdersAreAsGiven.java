@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ final class OrdersAreAsGiven implements Checker {
   private record Sent(
       Caller author, @Nullable DecisionOrder decision, Map<ActionId, Amendment> amendments) {}
 
+  private static final String ERASED = "{\"erased\":true}";
+
+  private final Predicate<Ruling.Verdict> mayBeErased;
   private final Inspector inspector;
   private final Repairs repairs;
 
@@ -47,7 +51,12 @@ final class OrdersAreAsGiven implements Checker {
 
   private final ShownFacts shown;
 
-  OrdersAreAsGiven(Inspector inspector, Replicas replicas, Repairs repairs) {
+  OrdersAreAsGiven(
+      Inspector inspector,
+      Replicas replicas,
+      Repairs repairs,
+      Predicate<Ruling.Verdict> mayBeErased) {
+    this.mayBeErased = mayBeErased;
     shown = new ShownFacts(replicas, repairs);
     this.inspector = inspector;
     this.repairs = repairs;
@@ -151,17 +160,26 @@ final class OrdersAreAsGiven implements Checker {
   public void ended() {
     for (RepairView repair : repairs.views()) {
       if (repair.doneMicros() != 0) {
-        List<String> given =
-            of(repair).stream()
-                .filter(each -> !each.names().isEmpty())
-                .map(each -> line(each.names().getFirst(), each.verdict()))
-                .toList();
+        List<GivenOrder> named = of(repair).stream().filter(it -> !it.names().isEmpty()).toList();
         List<String> listed =
             Page.all(paging -> inspector.decided(repair.id(), new Paging(paging.cursor(), 7)))
                 .stream()
                 .filter(each -> each.order() != null && sent.containsKey(each.order().reason()))
                 .map(OrdersAreAsGiven::line)
                 .toList();
+        var given = new ArrayList<String>();
+        for (GivenOrder each : named) {
+          String author = each.names().getFirst();
+          Ruling.Verdict verdict = each.verdict();
+          String hidden =
+              line(
+                  author,
+                  new Ruling.Verdict(verdict.action(), verdict.choice(), ERASED, verdict.seen()));
+          given.add(
+              mayBeErased.test(verdict) && listed.contains(hidden)
+                  ? hidden
+                  : line(author, verdict));
+        }
         require(
             given.equals(listed),
             () -> "Repair " + repair.id() + " lists " + listed + ", not " + given);

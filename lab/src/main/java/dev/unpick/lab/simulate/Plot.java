@@ -24,6 +24,7 @@ record Plot(
     Restarts restarts,
     Clients clients,
     Operator operator,
+    PrivacyDesk privacy,
     Repairs repairs,
     OutagesHoldUpLittle promptness,
     Runnable inboxClearer) {
@@ -167,6 +168,9 @@ record Plot(
       faults.takeTurns(micros);
     }
     operator.start(micros);
+    if (features.contains(Feature.ERASURES)) {
+      privacy.eraseWithin(micros);
+    }
     cluster.timeline().runFor(Duration.of(micros, ChronoUnit.MICROS));
     if (features.contains(Feature.OVERTAKING)) {
       clients.slowDown();
@@ -233,7 +237,7 @@ record Plot(
   void comeToRest() {
     BooleanSupplier nothingOpen =
         () ->
-            clients.waiting() + operator.waiting() == 0
+            clients.waiting() + operator.waiting() + privacy.waiting() == 0
                 && faults.areMended()
                 && setbacks.areOver()
                 && restarts.areOver()

@@ -157,6 +157,12 @@ final class Reach {
       code.own.add(table.toString());
       writes = new HashSet<>(edit.kind() == EditInput.Kind.SET ? named(edit, table) : all(table));
       code.writes.addAll(writes);
+    } else if (action.isErasure()) {
+      code = code(service, action.handler());
+      writes = new HashSet<>();
+      for (Table table : service.service().tables()) {
+        writes.addAll(all(table));
+      }
     } else {
       code = code(service, action.handler());
       writes = code.writes;

@@ -47,6 +47,9 @@ public final class SimulateCommand extends TerminalCommand {
   @Option(names = "--restarts", description = "Play only runs in which a service always restarts.")
   private boolean restarts;
 
+  @Option(names = "--erasures", description = "Play only runs in which keys are erased.")
+  private boolean erasures;
+
   @Option(names = "--trace", description = "Tell what happens in the runs of one seed.")
   private boolean trace;
 
@@ -60,6 +63,8 @@ public final class SimulateCommand extends TerminalCommand {
       return all.onlyLosses();
     } else if (restarts) {
       return all.onlyRestarts();
+    } else if (erasures) {
+      return all.onlyErasures();
     } else if (payments) {
       return all.onlyPayments();
     }

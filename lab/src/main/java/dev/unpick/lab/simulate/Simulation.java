@@ -64,6 +64,7 @@ final class Simulation {
   private final Desk desk;
   private final Reviewer reviewer;
   private final Operator operator;
+  private final PrivacyDesk privacy;
   private final Lapsed lapsed;
   private final EffectsHappenOnce effects;
   private final StateEqualsSerialReplay replay;
@@ -103,14 +104,18 @@ final class Simulation {
     repairs = new Repairs(cluster);
     losses = new Losses(() -> cluster.coordinator().store());
     replicas = new Replicas(application.catalog());
-    effects = new EffectsHappenOnce(application, cluster, replicas, repairs, rollout, losses);
+    var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
+    privacy = new PrivacyDesk(new Dice(seed, "privacy"), cluster);
+    var erased = new ErasedStaysErased(cluster, inspector, replicas, privacy);
+    effects =
+        new EffectsHappenOnce(
+            application, cluster, replicas, repairs, rollout, losses, erased::wasErased);
     setbacks = new Setbacks(new Dice(seed, "setbacks"), features, cluster, this::wentBack);
     exports = new Dice(seed, "exports").percent(70);
     outages = new Outages(new Dice(seed, "outages"), cluster);
     restarts = new Restarts(new Dice(seed, "restarts"), cluster);
     var promptness = new OutagesHoldUpLittle(application, features, replicas, repairs);
-    var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
-    orders = new OrdersAreAsGiven(inspector, replicas, repairs);
+    orders = new OrdersAreAsGiven(inspector, replicas, repairs, privacy::mayHaveErased);
     waits = new CompensationsWait(cluster, inspector, replicas, repairs);
     inForce = new OrdersInForce(cluster, replicas, repairs, orders);
     if (features.contains(Feature.RESUMED_COORDINATOR)) {
@@ -128,6 +133,7 @@ final class Simulation {
         List.of(
             losses,
             saved,
+            erased,
             new OnlyOrphansAreUndone(losses, replicas, repairs),
             new LossesAreTold(losses, replicas, repairs),
             new LostWorkIsNotSentAgain(cluster, losses),
@@ -140,6 +146,7 @@ final class Simulation {
             List.of(
                 losses,
                 saved,
+                erased,
                 new PublishedHistoryIsFinal(replicas, repairs),
                 new OnlyTheClosureChanges(replicas, repairs),
                 new RevokedAgentsAreBlocked(repairs, replicas),
@@ -186,6 +193,7 @@ final class Simulation {
             restarts,
             clients,
             operator,
+            privacy,
             repairs,
             promptness,
             this::clearInbox);
@@ -198,7 +206,11 @@ final class Simulation {
           return receivers.attempt(attempt);
         });
     cluster.onCommit(this::committed);
-    cluster.onDispatch(waits::dispatched);
+    cluster.onDispatch(
+        attempt -> {
+          waits.dispatched(attempt);
+          erased.dispatched(attempt);
+        });
     cluster.network().setTap(this::sent);
   }
 
@@ -297,6 +309,9 @@ final class Simulation {
     trace.ifPresent(it -> it.wentBack(group.number()));
     if (group.number() == Catalog.COORDINATOR) {
       repairs.wentBack();
+      if (!features.contains(Feature.RESTORES)) {
+        privacy.forgetOrders();
+      }
     } else {
       replicas.wentBack(group);
     }

@@ -138,7 +138,8 @@ final class SetbackTest {
           new OrdersAreAsGiven(
               cluster.inspector(Viewer.operator(Desk.OPERATOR)),
               new Replicas(application.catalog()),
-              repairs);
+              repairs,
+              _ -> false);
       operator =
           new Operator(
               new Dice(seed, "operator"),

@@ -24,6 +24,7 @@ public sealed interface Command
         Command.CheckReceipt,
         ReadSetCommand,
         WebhookCommand,
+        ErasureCommand,
         RestoreCommand,
         Command.Report,
         Command.ListVerdicts,

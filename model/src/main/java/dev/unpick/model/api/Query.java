@@ -205,6 +205,9 @@ public sealed interface Query extends Command {
   /** Each round looks at other moments. Answered with a {@link Sample}. */
   record SampleRequests(String nameContains, TimeRange range, int round) implements Query {}
 
+  /** Answered with {@link Erased}, for those of the orders that the partition has taken. */
+  record ShowErased(List<Long> stamps) implements Query {}
+
   /** Answered with {@link Queues}. */
   record ShowQueues() implements Query {}
 
@@ -256,7 +259,8 @@ public sealed interface Query extends Command {
       long unreportedSeconds,
       String unrecordedTables,
       long unexplainedWrites,
-      long everParked)
+      long everParked,
+      Waiting erasures)
       implements Answer {}
 
   /**
@@ -276,6 +280,8 @@ public sealed interface Query extends Command {
       implements Answer {}
 
   record Stands(Standing standing) implements Answer {}
+
+  record Erased(List<ErasureCommand.Progress> items) implements Answer {}
 
   record Callers(List<Called> items) implements Answer {}
 

@@ -25,6 +25,7 @@ public sealed interface Reply
         Reply.StoredTopology,
         Reply.ReadSet,
         Reply.Subscriptions,
+        Reply.Erasures,
         Reply.Restored,
         Reply.Accepted,
         Reply.PartlyResolved,
@@ -107,6 +108,20 @@ public sealed interface Reply
 
   /** A command with nothing to tell has been saved. */
   record Accepted() implements Reply {}
+
+  /**
+   * Orders to erase.
+   *
+   * @param overdueMicros how far history is being kept past its retention
+   * @param heldBy what needs it
+   */
+  record Erasures(
+      List<ErasureCommand.Order> orders,
+      long retentionMicros,
+      long overdueMicros,
+      String heldBy,
+      long nowMicros)
+      implements Reply {}
 
   /** Only so many of an order's first effects fitted into one batch. */
   record PartlyResolved(int taken) implements Reply {}

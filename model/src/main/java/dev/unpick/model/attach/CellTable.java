@@ -13,6 +13,8 @@ import dev.unpick.sdk.Table;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CellTable {
   private static final int SLOTS = 30;
+
+  /** PostgreSQL's limit, which counts dropped ones too. */
+  private static final int MOST_COLUMNS = 1600;
+
   private static final int KNOWN = 1;
   public static final int PRESENT = 2;
   private static final int FIRST = 3;
@@ -60,6 +66,11 @@ public final class CellTable {
       String table = Long.toString(row.table(), Character.MAX_RADIX);
       return new RowRef(
           Attached.CELLS, Attached.KEY + "/" + table + "/" + number + "/" + row.key());
+    }
+
+    /** Every page that its row can have. */
+    public Stream<RowRef> all() {
+      return IntStream.rangeClosed(0, MOST_COLUMNS / SLOTS).mapToObj(it -> new Page(row, it).ref());
     }
 
     public int slotOf(int cell) {

@@ -39,13 +39,24 @@ public record Sync(
     @Nullable Mark reached,
     @Nullable List<String> blocks,
     @Nullable Long lostAfter,
-    @Nullable String unrecorded) {
+    @Nullable String unrecorded,
+    @Nullable Erased erased) {
 
   /** Not 0, at which nobody is revoked: the database may have blocks that a restore has lost. */
   public static final long NO_VERSION = -1;
 
   /** To ask who the cluster is and whom it blocks, whichever journal it follows. */
   public static final long NO_JOURNAL = 0;
+
+  /**
+   * What a {@link Synced.Erasing} has come to.
+   *
+   * @param names of some rows, after those that have been named. None once all have been
+   * @param rows how many it has deleted
+   * @param rowless how many times a key had none in a table
+   */
+  public record Erased(
+      long stamp, long from, List<RowName> names, long rows, int rowless, List<String> refusals) {}
 
   /** An entry, with the time that tells it from one that took its number after a loss. */
   public record Mark(long number, long micros) {}
@@ -99,11 +110,17 @@ public record Sync(
   }
 
   public static Sync feeding(
-      long journal, long enforced, List<Shape> tables, List<Entry> entries, boolean current) {
+      long journal,
+      long enforced,
+      List<Shape> tables,
+      List<Entry> entries,
+      boolean current,
+      @Nullable Erased erased) {
     var draft = new Draft(journal, enforced);
     draft.tables = tables;
     draft.entries = entries;
     draft.current = current;
+    draft.erased = erased;
     return draft.build();
   }
 
@@ -157,7 +174,8 @@ public record Sync(
         mark,
         blocks,
         lostAfter,
-        unrecorded);
+        unrecorded,
+        erased);
   }
 
   /** It starts with nothing to say. */
@@ -175,6 +193,7 @@ public record Sync(
     @Nullable List<String> blocks;
     @Nullable Long lostAfter;
     @Nullable String unrecorded;
+    @Nullable Erased erased;
 
     Draft(long journal, long enforced) {
       this.journal = journal;
@@ -196,7 +215,8 @@ public record Sync(
           null,
           blocks,
           lostAfter,
-          unrecorded);
+          unrecorded,
+          erased);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.model.attach;
 
+import dev.unpick.model.api.ErasureCommand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldest no repair can reach an entry before this one
  * @param claim tells this cluster from any other that has been shown the same journal
  * @param reached the last {@link Sync#reached}
+ * @param erasing no entry after its deletes may be reported until it has gone from here
  */
 public record Synced(
     long number,
@@ -22,7 +24,16 @@ public record Synced(
     long oldest,
     List<Step> steps,
     long claim,
-    Sync.@Nullable Mark reached) {
+    Sync.@Nullable Mark reached,
+    @Nullable Erasing erasing) {
+
+  /**
+   * An order to erase. Once all its rows have been named, it has no tables.
+   *
+   * @param named how many have been
+   */
+  public record Erasing(ErasureCommand.Part part, long named) {}
+
   /** To make something stand in the database, or to end that, once for each key. */
   public record Step(
       String effect, int attempt, long repair, String key, boolean ends, Attached.Stands what) {

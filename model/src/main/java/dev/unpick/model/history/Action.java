@@ -30,6 +30,16 @@ public record Action(
   /** The built-in handler of a {@link Bundle}, which is also its input. */
   public static final String CITE = "$cite";
 
+  /** The handler and the principal of an erasure. It deletes rows, and no order is about it. */
+  public static final String ERASE = "$erase";
+
+  /** The input of an erasure that leaves no row under its key, whatever a repair has put there. */
+  public static final String WHOLE_KEY = "{\"whole\":true}";
+
+  public boolean isErasure() {
+    return handler.equals(ERASE);
+  }
+
   public Action with(Run other) {
     return new Action(position, wallMicros, origin, key, handler, version, other);
   }

@@ -8,6 +8,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,15 @@ public record Run(
 
   public static Run refused(Status status, String input, String reason, Reads reads) {
     return new Run(status, input, reason, reads, List.of(), List.of(), List.of(), List.of());
+  }
+
+  /** That of an erasure. It reads nothing. */
+  public static Run erasing(String input, Collection<RowRef> rows) {
+    List<Write> writes =
+        rows.stream()
+            .map(row -> new Write(row, Cells.ALL, 0, Cells.EMPTY, Cells.EMPTY, false))
+            .toList();
+    return new Run(Status.DONE, input, "", Reads.NONE, writes, List.of(), List.of(), List.of());
   }
 
   public boolean isDone() {

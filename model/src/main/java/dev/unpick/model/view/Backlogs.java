@@ -43,6 +43,8 @@ public record Backlogs(
    *     or 0
    * @param unexplainedWrites how many cells there have ever got a value that their rules do not
    *     explain
+   * @param erasures those whose history has yet to expire, and the longest wait of one that has yet
+   *     to delete its rows
    */
   public record OfPartition(
       String name,
@@ -55,7 +57,8 @@ public record Backlogs(
       long gatedSeconds,
       String gatedBy,
       long unreportedSeconds,
-      long unexplainedWrites) {}
+      long unexplainedWrites,
+      Queue erasures) {}
 
   /**
    * A repair that is not finished, or has an open question. It is listed once for each wait.

@@ -38,6 +38,10 @@ final class BacklogGauges {
         "attached.unexplained.writes",
         "Values so far that their rules do not explain",
         OfPartition::unexplainedWrites);
+    partition(
+        "erasures.unexpired", "Those whose history is still kept", it -> it.erasures().count());
+    partition(
+        "erasures.oldest.seconds", "How long one has had rows left", it -> it.erasures().seconds());
     repair("repair.stalled.seconds", "Since its frontier moved", Wait.PROGRESS);
     repair("repair.outage.seconds", "How long silent partitions have held it up", Wait.OUTAGE);
     repair("repair.sealed.seconds", "How long its seal has waited for partitions", Wait.SEAL);

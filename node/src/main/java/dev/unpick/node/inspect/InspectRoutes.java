@@ -5,6 +5,7 @@ import static dev.unpick.node.auth.Permission.HISTORY;
 import static dev.unpick.node.auth.Permission.INSPECT;
 import static dev.unpick.node.auth.Permission.SIGN_IN;
 
+import dev.unpick.client.wire.Erasures;
 import dev.unpick.client.wire.FeedRequest;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.core.inspect.Inspection;
@@ -12,6 +13,7 @@ import dev.unpick.core.inspect.Leaders;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.api.ErasureCommand;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.PatchOrder;
@@ -20,14 +22,18 @@ import dev.unpick.model.view.TimeRange;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
+import dev.unpick.node.config.Cluster;
 import dev.unpick.node.http.Routes;
 import dev.unpick.node.replica.Groups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Offers an {@link Inspection} over HTTP. */
 public final class InspectRoutes {
@@ -44,11 +50,17 @@ public final class InspectRoutes {
     this.groups = groups;
   }
 
-  public static void mount(Routes routes, Catalog catalog, Groups groups, Credentials credentials) {
+  public static void mount(
+      Routes routes,
+      Catalog catalog,
+      Groups groups,
+      Credentials credentials,
+      Supplier<Cluster> layout) {
     var inspect = new InspectRoutes(routes, catalog, groups, credentials);
     inspect.mountRepairs();
     inspect.mountDecisions();
     inspect.mountHistory();
+    inspect.mountErasures(layout);
     ConsoleRoutes.mount(routes);
   }
 
@@ -192,6 +204,35 @@ public final class InspectRoutes {
         "/v1/repairs/:id/reopen",
         Permission.OPERATE,
         endpoint((cluster, in) -> cluster.reopen(in.repair(), in.author())));
+  }
+
+  private void mountErasures(Supplier<Cluster> layout) {
+    get(
+        "/v1/erasures",
+        INSPECT,
+        (cluster, in) ->
+            new Erasures.Listing(
+                cluster.erasures(
+                    Objects.requireNonNullElse(in.number("before"), Long.MAX_VALUE),
+                    in.count("limit", 100))));
+    routes.post(
+        "/v1/erasures",
+        Permission.OPERATE,
+        endpoint(
+            (cluster, in) -> {
+              Erasures.Erase order = in.exchange().body(Erasures.Erase.class);
+              if (Stream.concat(order.places().stream(), order.keys().stream())
+                  .anyMatch(Objects::isNull)) {
+                throw new IllegalArgumentException("places and keys must be texts, not null");
+              }
+              Cluster.BackupSpec backup = layout.get().backup();
+              return cluster.erase(
+                  new ErasureCommand.Erase(
+                      in.exchange().author(order.reason()),
+                      order.places(),
+                      order.keys(),
+                      backup == null ? 0 : TimeUnit.MICROSECONDS.convert(backup.keep())));
+            }));
   }
 
   /** An action's record shows what it read in other services, so a scoped token cannot have it. */

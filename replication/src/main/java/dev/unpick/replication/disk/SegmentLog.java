@@ -42,6 +42,7 @@ public final class SegmentLog implements Closeable {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+  private static final String BEFORE_CUT = "before-last-cut";
 
   private final Path directory;
   private final long segmentBytes;
@@ -113,6 +114,17 @@ public final class SegmentLog implements Closeable {
 
   public void dropAfter(long index) throws IOException {
     writes.run(() -> cutAfter(index));
+  }
+
+  /** Later records go to a new segment. The copy that a cut has left is deleted. */
+  void endSegment() throws IOException {
+    writes.run(
+        () -> {
+          if (!segments.isEmpty() && segments.lastEntry().getValue().bytes() > 0) {
+            startSegment();
+          }
+          Files.deleteIfExists(directory.resolve(BEFORE_CUT));
+        });
   }
 
   /** Drops every record. The next one appended gets the given index. */
@@ -207,7 +219,7 @@ public final class SegmentLog implements Closeable {
       if (remains != null) {
         check.accept(remains);
         // Damage can look just like a torn write.
-        Path kept = directory.resolve("before-last-cut");
+        Path kept = directory.resolve(BEFORE_CUT);
         Files.deleteIfExists(kept);
         Files.createLink(kept, remains.file());
         LOG.warn(

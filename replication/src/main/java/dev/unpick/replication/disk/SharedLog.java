@@ -147,6 +147,20 @@ public final class SharedLog implements Closeable {
     return entries;
   }
 
+  /** Starts a new segment, and drops those that nobody needs. */
+  synchronized void endSegment() {
+    try {
+      if (Files.isDirectory(directory)) {
+        SegmentLog open = open();
+        open.endSegment();
+        dropUnneeded(open);
+      }
+    } catch (IOException e) {
+      LOG.warn("{} keeps its old entries", directory, e);
+      closeFiles();
+    }
+  }
+
   /** All of the owner's entries so far are on disk in its own log. */
   synchronized void release(Owner owner) {
     held.remove(owner);
@@ -177,6 +191,17 @@ public final class SharedLog implements Closeable {
 
   /** Drops the segments that nobody needs. False if too many are left. */
   private boolean trim(SegmentLog open) throws IOException {
+    long first = open.firstIndex();
+    dropUnneeded(open);
+    stuckSegments = open.firstIndex() > first ? 0 : stuckSegments + 1;
+    if (stuckSegments > MAX_STUCK_SEGMENTS) {
+      return false;
+    }
+    bytesSinceTrim = 0;
+    return true;
+  }
+
+  private void dropUnneeded(SegmentLog open) throws IOException {
     long needed = open.lastIndex() + 1;
     for (Map.Entry<Owner, List<Long>> holder : Map.copyOf(held).entrySet()) {
       Owner owner = holder.getKey();
@@ -187,14 +212,7 @@ public final class SharedLog implements Closeable {
         held.remove(owner);
       }
     }
-    long first = open.firstIndex();
     open.dropBefore(needed);
-    stuckSegments = open.firstIndex() > first ? 0 : stuckSegments + 1;
-    if (stuckSegments > MAX_STUCK_SEGMENTS) {
-      return false;
-    }
-    bytesSinceTrim = 0;
-    return true;
   }
 
   private SegmentLog open() throws IOException {

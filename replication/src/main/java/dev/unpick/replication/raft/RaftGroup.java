@@ -308,6 +308,11 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   @Override
+  public void endFiles() {
+    lock.step(writes::endFiles);
+  }
+
+  @Override
   public boolean transferLeadership(String node) {
     boolean[] started = {false};
     lock.step(() -> started[0] = handover.begin(node));

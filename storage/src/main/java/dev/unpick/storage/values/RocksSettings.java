@@ -4,6 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -30,6 +32,14 @@ final class RocksSettings implements AutoCloseable {
 
   /** The host has the log, and {@link RocksWriter} does the waiting. */
   final WriteOptions writing = new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
+
+  final CompactRangeOptions rewriting =
+      new CompactRangeOptions()
+          .setBottommostLevelCompaction(
+              CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)
+          .setExclusiveManualCompaction(false);
+
+  final ColumnFamilyOptions filler = new ColumnFamilyOptions();
 
   private final BlockCache cache;
   private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
@@ -86,7 +96,7 @@ final class RocksSettings implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(options, writing, filter).forEach(object -> object.close());
+    List.of(options, writing, rewriting, filler, filter).forEach(object -> object.close());
     cache.release();
   }
 }

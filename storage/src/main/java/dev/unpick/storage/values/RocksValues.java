@@ -1,17 +1,23 @@
 package dev.unpick.storage.values;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.unpick.model.Quota;
 import dev.unpick.storage.error.CorruptStoreException;
 import dev.unpick.storage.error.DiskFullException;
 import dev.unpick.storage.error.StoreException;
 import dev.unpick.storage.values.SpaceBuffer.Change;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -27,6 +33,7 @@ import org.rocksdb.WriteBatch;
  */
 final class RocksValues implements AutoCloseable {
   private static final int MAX_WRITE_BYTES = 256 << 10;
+  private static final String FILLER = "-".repeat(128 << 10);
 
   private final Path folder;
   private final RocksSettings settings;
@@ -124,6 +131,39 @@ final class RocksValues implements AutoCloseable {
       writer.checkpoint(target);
     } catch (RocksDBException e) {
       throw failure(e);
+    }
+  }
+
+  /** Any one thread may. */
+  void compact() {
+    try {
+      database.compactRange(database.getDefaultColumnFamily(), null, null, settings.rewriting);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  void cancelCompaction() {
+    settings.rewriting.setCanceled(true);
+  }
+
+  /**
+   * RocksDB's manifest has the first and last keys of tables that are gone. It starts another only
+   * when that is full, so this fills it. For the writing thread, which makes the checkpoints.
+   */
+  void renewManifest() {
+    try {
+      String old = Files.readString(folder.resolve("CURRENT"));
+      var filler = new ColumnFamilyDescriptor(FILLER.getBytes(UTF_8), settings.filler);
+      while (Files.readString(folder.resolve("CURRENT")).equals(old)) {
+        try (ColumnFamilyHandle family = database.createColumnFamily(filler)) {
+          database.dropColumnFamily(family);
+        }
+      }
+    } catch (RocksDBException e) {
+      throw failure(e);
+    } catch (IOException e) {
+      throw new StoreException("Cannot read " + folder, e);
     }
   }
 

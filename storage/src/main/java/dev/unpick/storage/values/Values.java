@@ -30,6 +30,7 @@ public final class Values implements AutoCloseable {
 
   private final RocksValues rocks;
   private final Background.Lane flushing;
+  private final Background.Lane purging;
   private long bytesPerGeneration;
   private final Gate gate;
 
@@ -50,6 +51,7 @@ public final class Values implements AutoCloseable {
     this.gate = gate;
     rocks = new RocksValues(folder, budget, readOnly);
     flushing = background.lane("flush", 1);
+    purging = background.lane("purge", 1);
     bytesPerGeneration = budget.cacheBytes() / GENERATIONS;
     pool = new BytePages.Pool(bytesPerGeneration);
     generations.add(new Generation(pool));
@@ -194,6 +196,20 @@ public final class Values implements AutoCloseable {
   public CompletableFuture<?> checkpoint(Path target) {
     freeze();
     return flushing.start(() -> rocks.checkpoint(target));
+  }
+
+  /** Writes all files anew, while writes and checkpoints go on. */
+  public CompletableFuture<?> purge() {
+    freeze();
+    return flushing
+        .start(() -> {})
+        .thenCompose(_ -> purging.start(rocks::compact))
+        .thenCompose(_ -> flushing.start(rocks::renewManifest));
+  }
+
+  /** Any thread may. Nothing can be purged afterwards. */
+  public void cancelPurge() {
+    rocks.cancelCompaction();
   }
 
   /** Background work must have ended. */

@@ -22,6 +22,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.ErasureCommand;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.ReadSetCommand;
@@ -84,6 +85,8 @@ public final class Coordinator implements Machine {
   private final WebhookStore webhooks;
   private final TopologyStore topology;
   private final LastRestore lastRestore;
+  private final Erasures erasures;
+  private final ErasureOrders erasureOrders;
 
   /** By epoch. */
   private final Map<Long, RepairProgress> courses = new TreeMap<>();
@@ -136,10 +139,12 @@ public final class Coordinator implements Machine {
             moments,
             catalog,
             repair -> views.view(repair, List.of(), steppedAt));
+    erasures = new Erasures(staging);
+    erasureOrders = new ErasureOrders(staging, catalog, erasures, orders, endorsements, standing);
     maintenance = new Maintenance(staging, repairStore, reports, post, topology::safeguards, now);
     reportValidator =
         new ReportValidator(
-            staging, lastRestore, repairStore, redos, reports, catalog, post, term, now);
+            staging, lastRestore, erasures, repairStore, redos, reports, catalog, post, term, now);
     repairStore.open().stream()
         .filter(plan -> plan.kind == Repair.Kind.PROBE)
         .forEach(repairStore::discard);
@@ -160,10 +165,16 @@ public final class Coordinator implements Machine {
             case Command.ListVerdicts list ->
                 repairStore
                     .verdicts()
-                    .list(repairStore.findOrThrow(list.repair()), list.action(), list.paging());
+                    .list(
+                        repairStore.findOrThrow(list.repair()),
+                        list.action(),
+                        list.paging(),
+                        erasures::shown);
             case Control control -> execute(control, now);
             case ReadSetCommand reads -> readSets.submit(reads, now);
             case WebhookCommand webhook -> webhooks.submit(webhook, now);
+            case ErasureCommand erasure ->
+                erasureOrders.submit(erasure, topology.safeguards(), maintenance.expiry, now);
             case RestoreCommand restore ->
                 lastRestore.submit(
                     restore,
@@ -223,7 +234,7 @@ public final class Coordinator implements Machine {
     }
     return new Reply.Repairs(
         repairs.stream()
-            .map(repair -> views.view(repair, views.shownRulings(repair, control), now))
+            .map(repair -> views.view(repair, views.shownRulings(repair, control, erasures), now))
             .toList());
   }
 
@@ -256,11 +267,12 @@ public final class Coordinator implements Machine {
     for (Frame frame : envelope.frames()) {
       if (frame instanceof Frame.Control control) {
         Report report = ControlCodec.REPORT.decode(control.bytes());
-        if (reportValidator.admit(
-            envelope.from(), report, Lineage.Footing.CODEC.decode(control.lineage()), now)) {
+        Lineage.Footing footing = Lineage.Footing.CODEC.decode(control.lineage());
+        if (reportValidator.admit(envelope.from(), report, footing, now)) {
           Report last = reports.of(envelope.from());
           reports.take(envelope.from(), report, now);
           if (report.equals(reports.of(envelope.from()))) {
+            erasures.hear(envelope.from(), footing);
             repairStore.moves().take(envelope.from(), last, report);
             repairStore.questions().take(envelope.from(), report.questions(), now);
           }
@@ -346,6 +358,7 @@ public final class Coordinator implements Machine {
     slots.observe(views::isReadable, now);
     scheduler.timePlans(views::isReadable, now);
     maintenance.run(now);
+    erasures.tidy(repairStore, reports, now);
     overtakers.run(now);
     schedule();
     reports.save(now);

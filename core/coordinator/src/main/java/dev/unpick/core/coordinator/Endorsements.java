@@ -5,6 +5,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.ApprovalPolicy;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
@@ -19,7 +20,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * No repair applies an order about outside effects. Past the policy, two operators must give it.
+ * No repair applies an order about outside effects, or an erasure. Past the policy, two operators
+ * must give it.
  */
 final class Endorsements {
   private static final long LIFE_MICROS = TimeUnit.HOURS.toMicros(1);
@@ -59,6 +61,25 @@ final class Endorsements {
         && (policy.money() == null || !order.mayBeMoney())) {
       return new Reply.Accepted();
     }
+    return isSecond(order, now)
+        ? new Reply.Accepted()
+        : Reply.refuse(
+            Problem.CONFLICT,
+            "That is more than one operator may settle. Nothing is decided until another gives the"
+                + " same order about the same effects, within an hour");
+  }
+
+  /** Nothing takes an erasure back, so it needs two operators wherever anything does. */
+  void requireForErasure(Control.Author author, long subject, long now) {
+    Orders.require(
+        safeguards.get().approvals().equals(ApprovalPolicy.NONE)
+            || isSecond(new Command.Endorse(author, subject, 0, 0, false), now),
+        Problem.CONFLICT,
+        "It takes two operators. Nothing is erased until another gives the same order, within an"
+            + " hour");
+  }
+
+  private boolean isSecond(Command.Endorse order, long now) {
     String author = order.author().principal();
     String key = order.author().idempotencyKey();
     Endorsement known =
@@ -75,13 +96,10 @@ final class Endorsements {
       put(
           new Endorsement(
               known.subject, known.first, known.atMicros, author + " " + key, known.questions));
-      return new Reply.Accepted();
+      return true;
     }
     put(new Endorsement(order.subject(), author, now, null, order.questions()));
-    return Reply.refuse(
-        Problem.CONFLICT,
-        "That is more than one operator may settle. Nothing is decided until another gives the"
-            + " same order about the same effects, within an hour");
+    return false;
   }
 
   /** Their words stay void when they are let in again. */

@@ -123,10 +123,7 @@ final class Orders {
 
   /** Runs a command, unless its author's key has been used for it before. */
   private Repair once(Control command, Control.Author author, Supplier<Repair> effect) {
-    require(
-        !author.reason().isBlank() && author.reason().length() <= REASON_CHARS,
-        Problem.BAD_REQUEST,
-        "Give a reason of 1 to " + REASON_CHARS + " characters");
+    requireReason(author);
     if (author.idempotencyKey().isEmpty()) {
       requireUnrevoked(author);
       return effect.get();
@@ -160,6 +157,19 @@ final class Orders {
     known.put(key, repair.id);
     known.put(keyAndContent, repair.id);
     return repair;
+  }
+
+  /** For a new order that is about no repair. */
+  void requireValid(Control.Author author) {
+    requireReason(author);
+    requireUnrevoked(author);
+  }
+
+  private static void requireReason(Control.Author author) {
+    require(
+        !author.reason().isBlank() && author.reason().length() <= REASON_CHARS,
+        Problem.BAD_REQUEST,
+        "Give a reason of 1 to " + REASON_CHARS + " characters");
   }
 
   /** Clients take a conflict as the last word on all their attempts. */

@@ -3,6 +3,8 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.loss.LaterOrders;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.AuditEntry;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.ErasureCommand;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
@@ -12,6 +14,7 @@ import dev.unpick.model.view.RestoreStatus;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -126,6 +129,38 @@ public final class OrdersAfterCut {
     }
     if (!page.isEmpty()) {
       flush.run();
+    }
+  }
+
+  /**
+   * Gives the restored store the orders to erase that it lacks, which are then carried out again.
+   *
+   * @param commit applies a batch to that store
+   */
+  public void saveErasures(Store later, Store restored, Consumer<Batch> commit) {
+    var theirs = new Erasures(new Staging(later, 0, 1));
+    var staging = new Staging(restored, 0, 1);
+    var own = new Erasures(staging);
+    var trail = new AuditTrail(staging);
+    var known = new HashSet<Long>();
+    LongStream.rangeClosed(1, own.lastId()).forEach(id -> known.add(own.order(id).stamp()));
+    for (long id = 1; id <= theirs.lastId(); id++) {
+      ErasureCommand.Order order = theirs.order(id);
+      if (known.contains(order.stamp())) {
+        continue;
+      }
+      hasPeoplesOrders = true;
+      Map<Integer, ErasureCommand.Part> parts = theirs.partsOf(order);
+      if (parts == null) {
+        String what = "erasure %d, whose keys are no longer known".formatted(id);
+        list(order.stamp(), order.principal(), what, order.reason());
+        continue;
+      }
+      var author = new Control.Author(order.principal(), order.reason(), "");
+      var _ = trail.add(ErasureOrders.noteOf(author, own.add(order, parts)), order.stamp());
+      Batch batch = Objects.requireNonNull(staging.seal());
+      commit.accept(batch);
+      staging.committed(batch.id());
     }
   }
 

@@ -46,11 +46,11 @@ record RepairViews(
     };
   }
 
-  List<Ruling> shownRulings(Repair repair, Control control) {
+  List<Ruling> shownRulings(Repair repair, Control control, Erasures erasures) {
     return switch (control) {
       case Control.Show show when show.whole() -> repairStore.verdicts().expand(repair);
       case Control.ListRepairs _ -> RepairView.withoutDecisions(repair.rulings);
-      default -> repairStore.verdicts().show(repair);
+      default -> repairStore.verdicts().show(repair, erasures::shown);
     };
   }
 

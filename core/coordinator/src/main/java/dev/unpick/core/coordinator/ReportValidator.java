@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 final class ReportValidator {
   private final RepairStore repairStore;
   private final LastRestore lastRestore;
+  private final Erasures erasures;
   private final Redos redos;
   private final Reports reports;
   private final Catalog catalog;
@@ -63,6 +64,7 @@ final class ReportValidator {
   ReportValidator(
       Staging staging,
       LastRestore lastRestore,
+      Erasures erasures,
       RepairStore repairStore,
       Redos redos,
       Reports reports,
@@ -71,6 +73,7 @@ final class ReportValidator {
       long term,
       long now) {
     this.lastRestore = lastRestore;
+    this.erasures = erasures;
     this.redos = redos;
     this.reports = reports;
     this.catalog = catalog;
@@ -113,7 +116,10 @@ final class ReportValidator {
         vetted.get(partition),
         loss.foundAt,
         repairStore.questions().isOpen(LossQuestions.of(loss.redo)),
-        lastRestore.forNewcomers());
+        lastRestore.forNewcomers(),
+        erasures.nextFor(partition),
+        erasures.takenBy(partition),
+        erasures.purges());
   }
 
   private Heeded heededOf(int partition) {

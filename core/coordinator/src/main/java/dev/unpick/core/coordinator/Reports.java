@@ -263,6 +263,16 @@ final class Reports {
     }
   }
 
+  /** Replaces those that have verdicts in them, which may be old. */
+  void saveAnew() {
+    for (int partition : partitions()) {
+      Report saved = stored.get(partition);
+      if (saved != null && !saved.followUps().isEmpty()) {
+        stored.put(partition, of(partition));
+      }
+    }
+  }
+
   void save(long now) {
     if (Math.abs(now - savedAt) >= SAVE_MICROS) {
       savedAt = now;

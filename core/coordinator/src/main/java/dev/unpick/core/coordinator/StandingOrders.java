@@ -18,7 +18,7 @@ import java.util.Objects;
 public final class StandingOrders {
   private static final List<String> ABOUT_REPAIRS =
       List.of("revoke", "reinstate", "unblock", "patch", "apply", "stop", "discard");
-  private static final List<String> ABOUT_EFFECTS = List.of("resolve", "release");
+  private static final List<String> AUDITED = List.of("resolve", "release", "erase");
 
   private final AuditTrail trail;
   private final AuthorIndex repairs;
@@ -66,7 +66,7 @@ public final class StandingOrders {
   }
 
   private void noteEntry(AuditEntry entry, List<String> via) {
-    if (ABOUT_EFFECTS.contains(entry.action())) {
+    if (AUDITED.contains(entry.action())) {
       entries.add(entry.principal(), entry.number());
       via.forEach(grant -> entries.add(grant, entry.number()));
     }

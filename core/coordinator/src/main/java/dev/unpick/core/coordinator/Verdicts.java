@@ -8,6 +8,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Ruling;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,8 @@ final class Verdicts {
 
   /** How many of the decisions of format 2 one recall covers. */
   private static final int MOST_RECALLED = 10_000;
+
+  private static final int PAGES_BLANKED = 16;
 
   /** By its repair, and the place of the ruling that stands for it. */
   private record PageKey(long repair, int ruling) {}
@@ -75,6 +79,25 @@ final class Verdicts {
         pages.put(new PageKey(repair.id, index), null);
       }
     }
+  }
+
+  /** Blanks those of a few pages that are wanted. Returns where to go on from, or null. */
+  byte @Nullable [] blank(byte @Nullable [] from, Predicate<Ruling.Verdict> isWanted) {
+    char tag = Tables.Control.VERDICT_PAGES;
+    return pages.visitPage(
+        from != null ? from : new byte[] {(byte) tag},
+        new byte[] {(byte) (tag + 1)},
+        PAGES_BLANKED,
+        found -> {
+          List<Ruling.Verdict> page =
+              found.value().stream()
+                  .map(it -> isWanted.test(it) ? ErasedVerdicts.blank(it) : it)
+                  .toList();
+          if (!page.equals(found.value())) {
+            var key = new Decoder(Staging.untagged(found.key()));
+            pages.put(new PageKey(key.number(), Math.toIntExact(key.number())), page);
+          }
+        });
   }
 
   /** Rulings that between them name each verdict that some of a repair's orders gave. */
@@ -224,7 +247,7 @@ final class Verdicts {
   /**
    * Its rulings, with the first decisions in place of those that stand for them, and no snapshots.
    */
-  List<Ruling> show(Repair repair) {
+  List<Ruling> show(Repair repair, UnaryOperator<Ruling.Verdict> shown) {
     var all = new ArrayList<Ruling>();
     long chars = 0;
     int unshown = 0;
@@ -235,7 +258,7 @@ final class Verdicts {
             && chars < MOST_SHOWN_CHARS
             && unshown == 0) {
           List<Ruling.Verdict> page = at(repair, index);
-          page.forEach(verdict -> all.add(verdict.having(null)));
+          page.forEach(verdict -> all.add(shown.apply(verdict).having(null)));
           chars += page.stream().mapToLong(Ruling.Verdict::chars).sum();
         } else {
           unshown += ruling.verdicts();
@@ -251,7 +274,11 @@ final class Verdicts {
   }
 
   /** A cursor is the place of a ruling, and a place in its page. */
-  Reply.Verdicts list(Repair repair, @Nullable ActionId action, Paging paging) {
+  Reply.Verdicts list(
+      Repair repair,
+      @Nullable ActionId action,
+      Paging paging,
+      UnaryOperator<Ruling.Verdict> shown) {
     String cursor = Objects.requireNonNullElse(paging.cursor(), "0.0");
     if (!cursor.matches("[0-9]{1,9}\\.[0-9]{1,9}")) {
       throw new Refusal(Problem.BAD_REQUEST, "The cursor is not one that this listing gave");
@@ -271,7 +298,7 @@ final class Verdicts {
         Ruling.Verdict verdict = page.get(offset);
         quota.spend(verdict.chars());
         if (action == null || action.equals(verdict.action())) {
-          items.add(new Reply.Verdicts.Given(verdict, repair.orderOf(index)));
+          items.add(new Reply.Verdicts.Given(shown.apply(verdict), repair.orderOf(index)));
         }
       }
     }

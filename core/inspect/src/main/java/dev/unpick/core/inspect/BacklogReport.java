@@ -138,7 +138,8 @@ public final class BacklogReport {
         queues.gatedSeconds(),
         queues.gatedBy(),
         queues.unreportedSeconds(),
-        queues.unexplainedWrites());
+        queues.unexplainedWrites(),
+        dated(queues.erasures(), ages));
   }
 
   private static Backlogs.Queue dated(Query.Waiting queue, Map<Long, Long> ages) {
@@ -200,6 +201,11 @@ public final class BacklogReport {
         NOT_RUN,
         name + "its database has been ahead of Unpick",
         "see that `unpick attach run` is running");
+    note(
+        partition.erasures().seconds(),
+        UNSENT,
+        name + "an erasure has waited",
+        "see `unpick erasures`");
     Backlogs.Queue open = partition.decisions();
     note(open.seconds(), UNDECIDED, name + "a decision has been open", count(open) + " in all");
   }

@@ -7,6 +7,7 @@ import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.ErasureCommand;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Question;
@@ -29,6 +30,7 @@ import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.DecisionRecord;
 import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Erasure;
 import dev.unpick.model.view.FeedPage;
 import dev.unpick.model.view.HandlerOutputs;
 import dev.unpick.model.view.Inspector;
@@ -254,6 +256,16 @@ public final class Inspection implements Inspector {
   /** The caller checks that the author is an operator. */
   public RepairView patch(Control.Author author, PatchOrder order) {
     return Patching.carryOut(partitions, author.through(inbox.viewer.caller().via()), order);
+  }
+
+  /** The caller checks that the author is an operator. */
+  public Erasure erase(ErasureCommand.Erase order) {
+    return new Erasing(partitions).ask(order).getFirst();
+  }
+
+  /** Newest first. */
+  public List<Erasure> erasures(long beforeId, int limit) {
+    return new Erasing(partitions).ask(new ErasureCommand.ListErasures(beforeId, limit));
   }
 
   @Override

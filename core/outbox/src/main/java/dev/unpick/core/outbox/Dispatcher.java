@@ -287,6 +287,7 @@ final class Dispatcher {
       entry.holder = operations.holderOf(entry, 0);
       if (entry.holder != 0
           || reconciler.isWithheld(entry)
+          || reconciler.groupOf(entry).stream().anyMatch(reconciler::isErased)
           || reconciler.family.isBehind(entry)
           || reconciler.holds.of(entry) != null
           || reconciler.awaitsGrant(entry)) {

@@ -28,7 +28,9 @@ record Filing(
     store.queues.gather(entry, needsCorrection ? entry.addressee() : null);
     listings.update(entry);
     reconciler.holds.filed(entry, before);
-    leftEffects.tell(entry);
+    if (!reconciler.isErased(entry)) {
+      leftEffects.tell(entry);
+    }
     causedEffects.filed(entry, before);
     reconciler.replacedEffects.filed(entry);
     boolean unanswered =

@@ -78,6 +78,11 @@ public final class Outbox {
       return 0;
     }
 
+    /** Whether an action's key has been erased since. */
+    default boolean isErased(String key, Position action) {
+      return false;
+    }
+
     /** Hands an attempt to its connector once the open batch is committed. */
     void dispatch(Attempt attempt);
 

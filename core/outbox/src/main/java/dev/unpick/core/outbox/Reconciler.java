@@ -24,6 +24,7 @@ final class Reconciler {
 
   private final String cluster;
   private final Kinds kinds;
+  private final Outbox.Host host;
   private final OutboxStore store;
   private final Listings listings;
   private final Lanes lanes;
@@ -57,6 +58,7 @@ final class Reconciler {
     replacedEffects = new ReplacedEffects(parts.rounds, parts.mailboxes);
     cluster = parts.cluster;
     kinds = parts.kinds;
+    host = parts.host;
     store = parts.store;
     listings = parts.listings;
     lanes = parts.lanes;
@@ -136,7 +138,7 @@ final class Reconciler {
       abandon(carrier, now);
     } else if (carrier.operation != null
         && !carrier.operation.mayHaveArrived()
-        && isOutgrown(group)) {
+        && (isOutgrown(group) || group.stream().anyMatch(this::isErased))) {
       abandon(carrier, now);
     } else {
       place(carrier, group, now);
@@ -150,6 +152,13 @@ final class Reconciler {
       }
     }
     return false;
+  }
+
+  /** Whether a repair has changed it, and no step may leave, since its key is erased. */
+  boolean isErased(Entry entry) {
+    return !entry.listings.isEmpty()
+        && host.isErased(entry.key, entry.position())
+        && !isPosting(entry);
   }
 
   /** Takes an attempt out of flight. The caller then reconciles its entry. */
@@ -309,6 +318,9 @@ final class Reconciler {
       entry.words.dropPassingQuestion();
       return replacedEffects.awaitsTaker(entry) ? Stage.WAITING : Stage.SETTLED;
     }
+    if (operation == null && !entry.words.isLeft() && isErased(entry)) {
+      entry.words.leaveUnasked();
+    }
     if (operation == null && entry.words.isLeft()) {
       return Stage.SETTLED;
     }
@@ -412,6 +424,7 @@ final class Reconciler {
   /** Whether an effect that needs a correction may be part of one now. */
   boolean mayBeCorrected(Entry entry) {
     return !LostHoldings.isAsked(entry)
+        && !isErased(entry)
         && !isGathering(entry)
         && !awaitsTwins(entry)
         && !isWithheld(entry)

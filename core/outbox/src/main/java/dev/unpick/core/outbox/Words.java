@@ -101,6 +101,11 @@ final class Words {
     }
   }
 
+  void leaveUnasked() {
+    left = Left.ALL;
+    question = null;
+  }
+
   /** It stands for what another effect's words have left. */
   void leaveBy(Words other) {
     left = Left.ALL;

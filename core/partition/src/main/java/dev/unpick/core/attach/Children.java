@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every summed row that has ever been under a parent. No repair changes these lists, so a sum finds
@@ -36,7 +38,32 @@ final class Children {
             Codec.json(Listed.class));
   }
 
-  List<String> of(RowName parent, long table) {
+  List<String> of(RowName parent, long table, Predicate<RowName> isErased) {
+    List<String> all = of(parent, table);
+    // One that has stopped growing must stay too long.
+    return all.stream()
+        .map(key -> isErased.test(new RowName(table, key)) ? "" : key)
+        .filter(key -> !key.isEmpty() || all.size() > Rule.MOST_CHILDREN)
+        .toList();
+  }
+
+  /** As {@link ExpiringTables.Sweep}. */
+  byte @Nullable [] sweep(byte @Nullable [] from, Predicate<RowName> isErased) {
+    return ExpiringTables.visit(
+        lists,
+        Tables.Attached.CHILDREN,
+        from,
+        found -> {
+          Family family = Codec.json(Family.class).decode(Staging.untagged(found.key()));
+          List<String> left =
+              isErased.test(family.parent) ? List.of() : of(family.parent, family.table, isErased);
+          if (!left.equals(found.value().keys)) {
+            lists.put(family, left.isEmpty() ? null : new Listed(left));
+          }
+        });
+  }
+
+  private List<String> of(RowName parent, long table) {
     Listed listed = lists.get(new Family(parent, table));
     return listed == null ? List.of() : listed.keys;
   }
@@ -49,7 +76,7 @@ final class Children {
       var family = new Family(link.parent(), link.child().table());
       Set<String> keys =
           grown.computeIfAbsent(family, _ -> new LinkedHashSet<>(of(family.parent, family.table)));
-      if (keys.size() > Rule.MOST_CHILDREN
+      if (Math.max(keys.size(), of(family.parent, family.table).size()) > Rule.MOST_CHILDREN
           || of(family.parent, family.table).contains(link.child().key())) {
         listed.add(link.child());
       } else {

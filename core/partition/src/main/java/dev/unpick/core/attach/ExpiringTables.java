@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,19 @@ public final class ExpiringTables {
   private static final long PERIOD_MICROS = TimeUnit.DAYS.toMicros(1);
   private static final int ENTRIES_PER_TICK = 512;
 
+  /** Takes a page of a table, from its start for null. Returns where the next begins, or null. */
+  interface Sweep {
+    byte @Nullable [] sweep(byte @Nullable [] from, long horizon);
+  }
+
   private record Swept<K, V>(
-      char tag, Class<K> keys, StateTable<K, V> table, ToLongFunction<V> micros) {
-    byte @Nullable [] sweep(byte @Nullable [] from, long horizon) {
-      return table.visitPage(
-          from != null ? from : new byte[] {(byte) tag},
-          new byte[] {(byte) (tag + 1)},
-          ENTRIES_PER_TICK,
+      char tag, Class<K> keys, StateTable<K, V> table, ToLongFunction<V> micros) implements Sweep {
+    @Override
+    public byte @Nullable [] sweep(byte @Nullable [] from, long horizon) {
+      return visit(
+          table,
+          tag,
+          from,
           found -> {
             if (micros.applyAsLong(found.value()) <= horizon) {
               var key = new String(Staging.untagged(found.key()), StandardCharsets.UTF_8);
@@ -37,7 +44,7 @@ public final class ExpiringTables {
 
   private final Staging staging;
   private final Register<Long> sweptAt;
-  private final List<Swept<?, ?>> tables = new ArrayList<>();
+  private final List<Sweep> tables = new ArrayList<>();
   private int table;
   private byte @Nullable [] next;
 
@@ -56,6 +63,23 @@ public final class ExpiringTables {
             Codec.json(values));
     tables.add(new Swept<>(tag, keys, opened, micros));
     return opened;
+  }
+
+  void add(Sweep other) {
+    tables.add(other);
+  }
+
+  static <V> byte @Nullable [] visit(
+      StateTable<?, V> table,
+      char tag,
+      byte @Nullable [] from,
+      Consumer<StateTable.Found<V>> visitor) {
+    byte[] start = from != null ? from : new byte[] {(byte) tag};
+    return table.visitPage(start, new byte[] {(byte) (tag + 1)}, ENTRIES_PER_TICK, visitor);
+  }
+
+  public long swept() {
+    return sweptAt.get();
   }
 
   public void tick(long horizon) {

@@ -1,8 +1,11 @@
 package dev.unpick.core.attach;
 
+import dev.unpick.core.partition.ErasedKeys;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
+import dev.unpick.model.Position;
 import dev.unpick.model.attach.CellChange;
+import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.attach.Derivation;
 import dev.unpick.model.attach.Evaluation;
 import dev.unpick.model.attach.Expression;
@@ -65,6 +68,20 @@ public final class RuleCheck {
     formers = new Formers(expiring);
     children = new Children(parts.staging());
     strays = new StrayRows(parts.staging(), traces, parts.rows());
+    expiring.add((from, _) -> parts.erased().any() ? traces.sweep(from, this::isErased) : null);
+    expiring.add((from, _) -> parts.erased().any() ? children.sweep(from, this::isErased) : null);
+  }
+
+  /** An erasure has deleted a row, and no transaction shows that. */
+  public void forget(RowName row) {
+    traces.forget(row);
+    strays.forget(row);
+  }
+
+  private boolean isErased(RowName row) {
+    return parts.erased().any()
+        && parts.erased().hides(ErasedKeys.nameOf(row), Position.START)
+        && !parts.rows().get(CellTable.Page.of(row, 0).ref()).exists();
   }
 
   public boolean isInUse() {
@@ -127,7 +144,10 @@ public final class RuleCheck {
       for (int at = 0; at < rule.others().size(); at++) {
         Rule.Table table = rule.others().get(at);
         Derivation.Joined given = asked.joined().get(at);
-        List<String> keys = table.children() ? children.of(own, table.id()) : given.keys();
+        List<String> keys =
+            table.children()
+                ? children.of(own, table.id(), RuleCheck.this::isErased)
+                : given.keys();
         joined.add(new Derivation.Joined(keys, given.link()));
         keys.forEach(key -> read.add(new RowName(table.id(), key)));
         cells += keys.size() * (1 + table.columns().size() + table.link().size());

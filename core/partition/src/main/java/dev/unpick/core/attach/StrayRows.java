@@ -43,6 +43,10 @@ final class StrayRows {
     marked.put(row, entry);
   }
 
+  void forget(RowName row) {
+    marked.put(row, null);
+  }
+
   /** The rows that a transaction did not find as the journal had left them. */
   Set<RowName> changedUnseen(List<RowChange> rows) {
     var met = new HashSet<RowName>();

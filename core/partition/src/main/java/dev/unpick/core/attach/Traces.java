@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,23 @@ public final class Traces {
   @Nullable List<CellChange> held(RowName row) {
     Known found = known.get(row);
     return found == null ? null : found.cells;
+  }
+
+  void forget(RowName row) {
+    known.put(row, null);
+  }
+
+  /** Finds the aliases of erased rows, as an {@link ExpiringTables.Sweep}. */
+  byte @Nullable [] sweep(byte @Nullable [] from, Predicate<RowName> isErased) {
+    return ExpiringTables.visit(
+        known,
+        Tables.Attached.CASCADE_PARENTS,
+        from,
+        found -> {
+          if (isErased.test(new RowName(found.value().id, found.value().key))) {
+            forget(CellTable.Page.parse(Keys.row(Staging.untagged(found.key())).key()).row());
+          }
+        });
   }
 
   boolean wasUndone(RowName row, Shape.Column column, @Nullable String value, long horizon) {

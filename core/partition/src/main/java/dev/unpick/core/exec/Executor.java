@@ -74,11 +74,14 @@ public final class Executor {
    * @throws Suspended if the source did
    */
   public Run run(Action action, String input, Program program, Source source) {
+    if (program instanceof Program.Erase erasure) {
+      return Run.erasing(input, erasure.rows());
+    }
     Catalog release =
         switch (program) {
           case Program.Handled<?> handled -> handled.release();
           case Program.Edit edit -> edit.release();
-          case Program.Cite _, Program.Broken _, Program.Missing _ -> catalog;
+          case Program.Cite _, Program.Erase _, Program.Broken _, Program.Missing _ -> catalog;
         };
     Watched watched =
         program instanceof Program.Handled<?> it && it.handler().body() instanceof Watched body
@@ -171,6 +174,7 @@ public final class Executor {
       case Program.Cite _ -> {
         return Bundle.INTACT;
       }
+      case Program.Erase _ -> throw new IllegalStateException("An erasure needs no context");
       case Program.Broken broken -> throw new IllegalArgumentException(broken.reason());
       case Program.Missing missing -> throw new IllegalArgumentException(missing.reason());
     }

@@ -2,10 +2,12 @@ package dev.unpick.core.exec;
 
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Table;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A handler or an edit, bound to its decoded input. */
@@ -53,6 +55,9 @@ public sealed interface Program {
 
   /** Does nothing but answer, for a {@link dev.unpick.model.history.Bundle}. */
   record Cite() implements Program {}
+
+  /** Deletes some rows of an erased key. */
+  record Erase(List<RowRef> rows) implements Program {}
 
   /** The input does not fit the handler, so running it fails. */
   record Broken(String reason) implements Program {}

@@ -1,7 +1,9 @@
 package dev.unpick.core.feed;
 
+import dev.unpick.core.partition.ErasedKeys;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Hashes;
+import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.FeedPlace;
@@ -81,6 +83,7 @@ public final class ChangeLog {
 
   private final Staging staging;
   private final Store store;
+  private final ErasedKeys erased;
   private final long halfLimit;
   private final long batchLimit;
   private State state;
@@ -90,11 +93,12 @@ public final class ChangeLog {
   /** By key, the repair that has changed a row in the open batch. */
   private Map<ByteBuffer, Long> repairs = new HashMap<>();
 
-  public ChangeLog(Staging staging) {
-    this(staging, HALF_BYTES, BATCH_BYTES);
+  public ChangeLog(Staging staging, ErasedKeys erased) {
+    this(staging, erased, HALF_BYTES, BATCH_BYTES);
   }
 
-  ChangeLog(Staging staging, long halfLimit, long batchLimit) {
+  ChangeLog(Staging staging, ErasedKeys erased, long halfLimit, long batchLimit) {
+    this.erased = erased;
     this.halfLimit = halfLimit;
     this.batchLimit = batchLimit;
     this.staging = staging;
@@ -255,7 +259,10 @@ public final class ChangeLog {
       for (long repair; (repair = in.number() - 1) >= 0; ) {
         byte[] row = in.bytes();
         boolean inline = in.flag();
-        write(out, row, inline ? in.optional(Decoder::bytes) : store.get(Spaces.ROWS, row), repair);
+        byte[] logged = inline ? in.optional(Decoder::bytes) : null;
+        // What an erased key had is never shown again, so its rows are given as they are now.
+        inline &= !(erased.any() && erased.hides(erased.nameOf(Keys.row(row)), Position.START));
+        write(out, row, inline ? logged : store.get(Spaces.ROWS, row), repair);
         ahead = inline ? ahead : head;
       }
       betweenBatches = in.flag();
@@ -284,7 +291,8 @@ public final class ChangeLog {
     return Arrays.copyOf(last, last.length + 1);
   }
 
-  private static void write(Encoder out, byte[] key, byte @Nullable [] cells, long repair) {
-    out.bytes(key).optional(cells, Encoder::bytes).number(repair);
+  private void write(Encoder out, byte[] key, byte @Nullable [] cells, long repair) {
+    boolean isHidden = erased.any() && erased.isQueued(Keys.row(key).key());
+    out.bytes(key).optional(isHidden ? null : cells, Encoder::bytes).number(repair);
   }
 }

@@ -191,6 +191,20 @@ public final class CounterMarks {
     staging.clearBelow(Spaces.COUNTER_SHIFTS, new Encoder().fixed(clock).toBytes());
   }
 
+  /** As {@link Sweeper.Swept}. A mark corrects no note after its clock value. */
+  byte @Nullable [] sweep(byte[] from, int limit, long expiredBefore) {
+    char tag = Tables.Postings.COUNTER_MARKS;
+    return marks.visitPage(
+        from.length == 0 ? new byte[] {(byte) tag} : from,
+        new byte[] {(byte) (tag + 1)},
+        limit,
+        found -> {
+          if (found.value().clock < expiredBefore) {
+            marks.put(Keys.row(Staging.untagged(found.key())), null);
+          }
+        });
+  }
+
   Mark of(RowRef row) {
     return Objects.requireNonNullElse(marks.get(row), Mark.NONE);
   }

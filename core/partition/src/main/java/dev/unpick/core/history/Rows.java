@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,30 @@ public final class Rows {
       empty.found(table, from, found.isEmpty() ? to : found.getFirst());
     }
     return found;
+  }
+
+  /**
+   * Shows all that is stored under a partition key, also of rows that do not exist. Returns false
+   * if the quota was spent first.
+   */
+  public boolean under(String key, Quota quota, Consumer<RowRef> visitor) {
+    for (int table = 0; table < schema.tableCount(); table++) {
+      for (List<String> range : List.of(List.of(key, key + "\0"), List.of(key + "/", key + "0"))) {
+        rows.visit(
+            Keys.of(new RowRef(table, range.getFirst())),
+            Keys.of(new RowRef(table, range.getLast())),
+            quota.itemsLeft() + 1,
+            row -> {
+              visitor.accept(Keys.row(row.key()));
+              quota.spend(row.key().length + row.value().chars());
+              return !quota.isSpent();
+            });
+        if (quota.isSpent()) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Shows the existing rows of a range in order, for as long as the visitor returns true. */

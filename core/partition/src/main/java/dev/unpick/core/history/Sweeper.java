@@ -14,10 +14,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the tombstones, the rows' readers, and the replays' serial numbers and index entries,
- * that only expired history needed. None is keyed by time, and an index by time would cost every
- * delete and every replay another write. So a slow pass goes over them, a few times in each period
- * of retention.
+ * Deletes the tombstones, the rows' readers and counter marks, and the replays' serial numbers and
+ * index entries, that only expired history needed. None is keyed by time, and an index by time
+ * would cost every delete and every replay another write. So a slow pass goes over them, a few
+ * times in each period of retention.
  */
 public final class Sweeper {
   private static final int PASSES_PER_RETENTION = 8;
@@ -25,8 +25,7 @@ public final class Sweeper {
 
   private final History history;
   private final Rows rows;
-  private final Serials serials;
-  private final Swept readers;
+  private final List<Swept> tables;
   private final long strideMicros;
 
   /** The expiry that the last whole pass covered. A new leader starts a pass afresh. */
@@ -44,8 +43,8 @@ public final class Sweeper {
     final Position before;
     @Nullable RowRef lastTombstone;
     boolean tombstonesDone;
-    byte @Nullable [] nextClaim = {};
-    byte @Nullable [] nextRead = {};
+    int table;
+    byte[] next = {};
     long nextTerm;
 
     Pass(long clock) {
@@ -58,10 +57,10 @@ public final class Sweeper {
       History history,
       Rows rows,
       Serials serials,
+      CounterMarks counters,
       Swept readers,
       Duration retention) {
-    this.readers = readers;
-    this.serials = serials;
+    tables = List.of(serials::sweep, counters::sweep, readers);
     this.history = history;
     this.rows = rows;
     strideMicros = TimeUnit.MICROSECONDS.convert(retention) / PASSES_PER_RETENTION;
@@ -78,14 +77,19 @@ public final class Sweeper {
     }
     if (!pass.tombstonesDone) {
       pass.tombstonesDone = sweepTombstones(pass);
-    } else if (pass.nextClaim != null) {
-      pass.nextClaim = serials.sweep(pass.nextClaim, STEPS_PER_TICK, pass.before.clock());
-    } else if (pass.nextRead != null) {
-      pass.nextRead = readers.sweep(pass.nextRead, STEPS_PER_TICK, pass.before.clock());
+    } else if (pass.table < tables.size()) {
+      byte[] next = tables.get(pass.table).sweep(pass.next, STEPS_PER_TICK, pass.before.clock());
+      pass.table += next == null ? 1 : 0;
+      pass.next = next == null ? new byte[0] : next;
     } else if (sweepPostings(pass)) {
       swept.set(pass.before.clock());
       pass = null;
     }
+  }
+
+  /** Nothing that it sweeps is left from before this clock value. */
+  public long swept() {
+    return swept.get();
   }
 
   /** A key that nothing has written since the expiry has been the same in all that is left. */

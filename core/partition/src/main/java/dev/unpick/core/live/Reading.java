@@ -66,6 +66,9 @@ public final class Reading {
       return e.refusal();
     }
     var row = new RowRef(selected.number, parts.requireOwn(KeyReader.checkRowKey(get.key())));
+    if (parts.erased().isQueued(row.key())) {
+      return Reply.refuse(Problem.UNAVAILABLE, "Its key is being erased. Try again");
+    }
     Table table = selected.table;
     long mask = selected.mask;
     Cells cells = parts.rows().get(row);

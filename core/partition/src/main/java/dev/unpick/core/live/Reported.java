@@ -119,6 +119,11 @@ public final class Reported {
     return at == null || at.journal != journal ? null : new Sync.Mark(at.number, at.micros);
   }
 
+  /** Its own tables have nothing left from before this clock value. */
+  public long swept() {
+    return expiring.swept();
+  }
+
   public void dispatch(Attempt attempt) {
     steps.add(attempt);
   }
@@ -189,6 +194,9 @@ public final class Reported {
       stored.set(next);
     }
     lag.note(sync, now);
+    if (sync.erased() != null && parts.erased().name(sync.erased(), now)) {
+      sync.erased().names().forEach(recorder.rules::forget);
+    }
     if (sync.anew()) {
       steps.giveUpOnFetched(now);
     }
@@ -285,6 +293,8 @@ public final class Reported {
 
   private Reply state(Sync sync, long now) {
     RevocationLog log = parts.revocations();
+    boolean isFeeder =
+        sync.journal() != Sync.NO_JOURNAL && sync.room() == 0 && sync.blocks() == null;
     if (sync.lostAfter() != null && sync.lostAfter() < stored.get().number) {
       confirmed.askAboutUnmarked(repairs.standing().lastDone());
     }
@@ -301,7 +311,8 @@ public final class Reported {
             JournalPlaces.oldest(parts, stored.get().journal, repairs.standing().horizon()),
             taken,
             claim(now),
-            stored.get().reached));
+            stored.get().reached,
+            isFeeder ? parts.erased().erasing() : null));
   }
 
   private List<Synced.Step> take(int room, long now) {

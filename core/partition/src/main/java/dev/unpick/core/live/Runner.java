@@ -135,6 +135,11 @@ public final class Runner {
       return new Refused(
           Problem.UNAVAILABLE, "Its handler is being checked for a cache. Try again");
     }
+    if (task.origin instanceof Origin.Request
+        && parts.erased().isQueued(task.key)
+        && !(task.program instanceof Program.Erase)) {
+      return new Refused(Problem.UNAVAILABLE, "Its key is being erased. Try again");
+    }
     var position = parts.history().positionAt(parts.clock().tick(now));
     var header =
         new Action(
@@ -273,6 +278,7 @@ public final class Runner {
       Reruns.note(parts, action);
     }
     LateCalls.note(parts, action);
+    parts.erased().ran(action, task.again);
     return action;
   }
 }

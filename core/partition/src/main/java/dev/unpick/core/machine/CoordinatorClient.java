@@ -221,7 +221,9 @@ final class CoordinatorClient {
         });
     gossip.advertise();
     parts.clock().advance(revocations.lastClock());
-    if (revocations.version() < standing.blockVersion() || !mandate.follows(stamp.get())) {
+    if (parts.erased().lacksSome(mandate, parts.loss().foundAt())
+        || revocations.version() < standing.blockVersion()
+        || !mandate.follows(stamp.get())) {
       reportAgain();
       return;
     }
@@ -411,7 +413,9 @@ final class CoordinatorClient {
             revocations.digest(),
             parts.loss().foundAt(),
             parts.loss().get(),
-            parts.loss().left());
+            parts.loss().left(),
+            parts.erased().taken(),
+            parts.erased().cleared());
     sender.send(report, footing, now);
   }
 }

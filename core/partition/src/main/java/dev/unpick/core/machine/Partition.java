@@ -14,6 +14,7 @@ import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Posting;
+import dev.unpick.core.live.Eraser;
 import dev.unpick.core.live.Inbox;
 import dev.unpick.core.live.LookAhead;
 import dev.unpick.core.live.Lookups;
@@ -41,6 +42,7 @@ import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.ErasureCommand;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
@@ -72,6 +74,7 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private final Reading reading;
   private final Requests requests;
   private final Reposts reposts;
+  private final Eraser eraser;
 
   /** Null unless the service is an attached database. */
   private final @Nullable Reported reported;
@@ -134,12 +137,14 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
             parts.staging(),
             requests,
             coordinatorClient::requestVerdict);
+    eraser = new Eraser(parts, repairs, lookups, runner);
     sweeper =
         new Sweeper(
             parts.staging(),
             parts.history(),
             parts.rows(),
             parts.serials(),
+            parts.counters(),
             // An open epoch must go on telling whomever it has told.
             (from, limit, before) ->
                 repairs.isOpen() ? from : parts.readers().sweep(from, limit, before),
@@ -147,7 +152,7 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
     startupQueue = new StartupQueue(parts.post());
     codeWatch = new CodeWatch(parts, coordinatorClient::requestVerdict);
     readSets = new ReadSets(parts.staging());
-    changes = new ChangeLog(parts.staging());
+    changes = new ChangeLog(parts.staging(), parts.erased());
     parts.rows().onRepaired(changes::repaired);
     queries = new Queries(parts, repairs, outbox, changes, coordinatorClient::isBlocked);
   }
@@ -231,6 +236,7 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
           Command.SaveTopology _,
           Command.Endorse _,
           WebhookCommand _,
+          ErasureCommand _,
           AuditCommand _ ->
           parts
               .post()
@@ -362,6 +368,8 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
     reposts.tick();
     inbox.tick(now);
     lookAhead.tick();
+    eraser.tick(
+        Math.min(sweeper.swept(), reported == null ? Long.MAX_VALUE : reported.swept()), now);
     changes.tick(now);
     codeWatch.tick(repairs.standing().lastDone(), now);
     if (!repairs.isBounding()) {
@@ -425,6 +433,9 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
     questions.drain(now);
     requests.drained();
     inbox.drained();
+    if (coordinatorClient.isEnlisted()) {
+      eraser.work(now);
+    }
     outbox.pump(now);
     lookups.flush(now);
     recovery.flush(now);
@@ -460,6 +471,11 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
   @Override
   public Outbox.LostTime lostTime() {
     return parts.loss().time();
+  }
+
+  @Override
+  public boolean isErased(String key, Position action) {
+    return parts.erased().hides(key, action);
   }
 
   @Override

@@ -20,6 +20,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timestamps;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 
@@ -51,6 +52,7 @@ public record Parts(
     Coverage coverage,
     LastLoss loss,
     QuestionLists questions,
+    ErasedKeys erased,
     Workers workers) {
 
   public static Parts open(
@@ -92,6 +94,7 @@ public record Parts(
         new Coverage(staging, clock),
         new LastLoss(staging, clock.read()),
         new QuestionLists(staging, clock::read),
+        new ErasedKeys(staging, Attached.is(service.service())),
         workers);
   }
 

@@ -188,6 +188,11 @@ public final class Readers {
         });
   }
 
+  /** The expiry at which a sweep forgets a row that was last used at a clock value. */
+  public static long keptUntil(long clock) {
+    return ((clock >> PERIOD_SHIFT) + 2) << PERIOD_SHIFT;
+  }
+
   private void renew(RowRef row, OfRow known) {
     if (known.period < period()) {
       put(row, known.readers, known.more);

@@ -75,6 +75,9 @@ final class AmendmentCheck {
       throw new IllegalArgumentException(
           id + " only cites reads for other writes, and has nothing to amend. Leave it out");
     }
+    if (stored.action().isErasure()) {
+      throw new IllegalArgumentException(id + " is an erasure, which nothing takes back");
+    }
     if (stored.action().isReported()
         && !(Boolean.TRUE.equals(amendment.undo())
             && stored.action().handler().equals(Attached.TRANSACTION))) {
@@ -85,6 +88,9 @@ final class AmendmentCheck {
       return Ruling.Verdict.cancel(id);
     }
     Action action = stored.action();
+    if (parts.erased().hides(action.key(), id.position())) {
+      throw new IllegalArgumentException(id + " is erased, so it can only be undone");
+    }
     String offered = stored.offered();
     if (offered == null || parts.revocations().current().revokes(parts.service().name(), action)) {
       throw new IllegalArgumentException(

@@ -86,6 +86,15 @@ final class Evidence {
     return drafts == null ? parts.history().get(position) : drafts.drafted(position);
   }
 
+  /** The action at a position, in history or in any draft. */
+  @Nullable Revised anywhere(Position position) {
+    Revised found = parts.history().get(position);
+    for (long id : repairs.standing().openRepairs()) {
+      found = found == null ? action(new Query.Repair(id, true), position) : found;
+    }
+    return found;
+  }
+
   /** A repair's next action with any bit of a {@link Listings} mask. */
   @Nullable Position next(Query.Repair repair, Position after, long mask) {
     RepairAttempt epoch = repairs.of(repair.id());

@@ -109,7 +109,9 @@ final class Provenance {
             query.paging().limit(),
             at -> {
               Revised action = evidence.retained(at);
-              if (action != null && everWrote(action, row, mask)) {
+              if (action != null
+                  && everWrote(action, row, mask)
+                  && !parts.erased().hides(parts.erased().nameOf(row), at)) {
                 versions.add(version(action, row, mask));
               }
             });

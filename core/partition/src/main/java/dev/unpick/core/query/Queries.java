@@ -13,6 +13,7 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.CommitTime;
 import java.util.ArrayList;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -37,7 +38,17 @@ public final class Queries {
   /** Throws an {@link IllegalArgumentException} that names what is wrong with the query. */
   public Reply answer(Query query, long now) {
     var evidence = new Evidence(parts, repairs, outbox, now);
+    return new Hiding(evidence).apply(query, answer(query, evidence, now));
+  }
+
+  private Reply answer(Query query, Evidence evidence, long now) {
     return switch (query) {
+      case Query.ShowErased show ->
+          new Query.Erased(
+              show.stamps().stream()
+                  .map(parts.erased()::progress)
+                  .filter(Objects::nonNull)
+                  .toList());
       case Query.ListEffects list -> new Affected(evidence).actions(list);
       case Query.ListExamples list -> new Affected(evidence).examples(list.repair());
       case Query.ListOutside list -> new Affected(evidence).outside(list);

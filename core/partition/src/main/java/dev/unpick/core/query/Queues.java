@@ -1,8 +1,11 @@
 package dev.unpick.core.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.unpick.core.attach.Lag;
 import dev.unpick.core.attach.UnexplainedWrites;
 import dev.unpick.core.outbox.Gate;
+import dev.unpick.core.partition.ErasedKeys;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.WaitingCalls;
 import dev.unpick.core.state.QueueSample;
@@ -11,6 +14,7 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.view.Backlogs;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Measures what waits in a partition, when asked. Nothing is kept up for it meanwhile. */
@@ -43,7 +47,19 @@ final class Queues {
         Lag.seconds(evidence.parts.staging().store(), evidence.now),
         Lag.unrecorded(evidence.parts.staging().store()),
         UnexplainedWrites.count(evidence.parts.staging().store()),
-        evidence.outbox.everParked() + evidence.parts.listings().askedLive());
+        evidence.outbox.everParked() + evidence.parts.listings().askedLive(),
+        erasures(evidence.parts.erased(), evidence.now));
+  }
+
+  private static Query.Waiting erasures(ErasedKeys erased, long now) {
+    List<Long> live = erased.live();
+    long since =
+        live.stream()
+            .filter(stamp -> requireNonNull(erased.progress(stamp)).left() > 0)
+            .findFirst()
+            .orElse(now);
+    return new Query.Waiting(
+        live.size(), TimeUnit.MICROSECONDS.toSeconds(Math.max(0, now - since)), 0);
   }
 
   private static Query.Waiting inbox(WaitingCalls calls, long now) {

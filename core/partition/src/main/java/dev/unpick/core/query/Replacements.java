@@ -66,7 +66,7 @@ final class Replacements {
         .forReplay(action, revised.verdicts().sum().codeClock(), patched, _ -> true)) {
       case Program.Missing missing -> throw refusal(action, missing.reason());
       case Program.Broken broken -> throw refusal(action, broken.reason());
-      case Program.Cite _ -> throw refusal(action, "It only cites reads");
+      case Program.Cite _, Program.Erase _ -> throw refusal(action, "It has no handler");
       case Program.Edit edit -> {
         try {
           Edits.checkDecimals(edit);

@@ -89,7 +89,8 @@ public final class HeldCells {
     Action action = drafted.action();
     Reads reads = drafted.current().reads();
     boolean asRecorded = drafted.revisions().isEmpty() && drafted.writes() == null;
-    return (action.origin() instanceof Origin.Called && exposure.isCalled(action.handler()))
+    return (action.isErasure() && !fields().isEmpty())
+        || (action.origin() instanceof Origin.Called && exposure.isCalled(action.handler()))
         || reads.remotes().stream()
             .anyMatch(read -> !(read.cited() && asRecorded) && exposure.mayChange(read))
         || readBy(reads).entrySet().stream()

@@ -230,7 +230,12 @@ final class Drafter {
       long present = parts.clock().read();
       if (segment != null) {
         keys.add(key, segment);
-        findings.tellLateReaders(segment, work.entries().getFirst().item().position(), setting);
+        Position first = work.entries().getFirst().item().position();
+        findings.tellLateReaders(segment, first, setting);
+        parts
+            .erased()
+            .drafted(key.name, first)
+            .forEach(at -> queue.add(key, at, Visit.PLAIN, false));
       }
       if (outcome.spill != null) {
         keys.spilled(key, outcome.spill);

@@ -510,6 +510,7 @@ public final class RepairAttempt {
     // The listing of a kept epoch counts as published, so one with only drafts must go.
     boolean onlyNotes = isApplying() && !keys.hasDrafts() && redoing.trail().hasNotes();
     if (publisher.hasPublished() || onlyNotes) {
+      parts.erased().blocksKept(parts.clock().read());
       parts.history().revisions().keep(number, repair(), parts.clock().read());
     } else {
       parts.history().revisions().drop(number);

@@ -163,6 +163,9 @@ public final class Repairs {
 
   private void close(long epoch) {
     Objects.requireNonNull(open.remove(epoch)).close();
+    if (open.isEmpty()) {
+      parts.erased().epochsClosed();
+    }
     epochs.set(List.copyOf(open.keySet()));
   }
 
@@ -405,6 +408,9 @@ public final class Repairs {
     var taints = new LinkedHashMap<RepairAttempt, @Nullable Taint>(4);
     for (RepairAttempt each : open.values()) {
       Taint taint = each.guard().inspect(run, told);
+      if (action.isErasure() && run.input().equals(Action.WHOLE_KEY)) {
+        taint.erases(action.key());
+      }
       if (each.guard().switchRows(taint)) {
         return Admission.OVERTAKEN;
       }

@@ -83,6 +83,12 @@ final class Taint {
     return !misreadElsewhere.isEmpty() || (misreadHere && key != null && !failsToo.test(key));
   }
 
+  /** It is an erasure, which also deletes the rows that only its key's draft has. */
+  void erases(String name) {
+    OpenKey drafted = keys.find(name);
+    key = drafted == null || drafted.status == null ? key : drafted;
+  }
+
   /** Its own key, if it has met a wrong cell of that. */
   @Nullable OpenKey key() {
     return key;

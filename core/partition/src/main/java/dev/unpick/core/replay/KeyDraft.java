@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -234,6 +235,18 @@ public final class KeyDraft {
   /** The real rows that it has changed, but for those that are only in the spill. */
   Stream<DraftRow> changedRows() {
     return rows.values().stream().filter(row -> row.changed != 0 && !Terms.isRange(row.ref));
+  }
+
+  /** With those in the spill. It may show one twice. */
+  void forEachChangedRow(Consumer<RowRef> visitor) {
+    changedRows().forEach(row -> visitor.accept(row.ref));
+    if (spill != null) {
+      spill
+          .rowsFrom(new RowRef(0, ""), store)
+          .forEachRemaining(
+              stored ->
+                  Stream.of(Spill.rowOf(stored)).filter(it -> !Terms.isRange(it)).forEach(visitor));
+    }
   }
 
   /** The draft must not change any more. Afterwards any thread may use its final rows. */

@@ -3,6 +3,7 @@ package dev.unpick.core.feed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.partition.ErasedKeys;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.FeedPlace;
 import dev.unpick.model.api.Query;
@@ -31,7 +32,7 @@ class ChangeLogTest {
     Leader(List<Batch> restored, long now) {
       restored.forEach(store::apply);
       staging = new Staging(store, 1, 16);
-      log = new ChangeLog(staging, HALF, 4 * HALF);
+      log = new ChangeLog(staging, new ErasedKeys(staging, false), HALF, 4 * HALF);
       this.now = now;
     }
 

@@ -1,6 +1,7 @@
 package dev.unpick.core.control;
 
 import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.model.api.ErasureCommand;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
@@ -55,22 +56,29 @@ public final class Lineage {
    * @param lossFoundAt of the partition's last loss that the coordinator has heard of
    * @param lossIsOpen whether a person has yet to close the question about that
    * @param restore the cluster's last, if it has had any
+   * @param erasure the next that the partition has yet to take. It obeys nothing until it has all
+   * @param erasureAfter the last that it had taken. It may have lost that since
+   * @param purges see {@link Purges}
    */
   public record Mandate(
       Stamp stamp,
       @Nullable Stamp vetted,
       long lossFoundAt,
       boolean lossIsOpen,
-      @Nullable Restore restore) {
+      @Nullable Restore restore,
+      ErasureCommand.@Nullable Part erasure,
+      long erasureAfter,
+      long purges) {
+    private static final Codec<ErasureCommand.Part> PART = Codec.json(ErasureCommand.Part.class);
+
     public static final Codec<Mandate> CODEC =
         new Codec<>(
             (out, it) -> {
               Stamp.CODEC.writer().accept(out, it.stamp);
               out.optional(it.vetted, Stamp.CODEC.writer());
               out.number(it.lossFoundAt).flag(it.lossIsOpen);
-              if (it.restore != null) {
-                Restore.CODEC.writer().accept(out, it.restore);
-              }
+              out.optional(it.restore, Restore.CODEC.writer());
+              out.optional(it.erasure, PART.writer()).number(it.erasureAfter).number(it.purges);
             },
             in ->
                 new Mandate(
@@ -78,7 +86,10 @@ public final class Lineage {
                     in.optional(Stamp.CODEC.reader()),
                     in.number(),
                     in.flag(),
-                    in.hasMore() ? Restore.CODEC.reader().apply(in) : null));
+                    in.optional(Restore.CODEC.reader()),
+                    in.optional(PART.reader()),
+                    in.number(),
+                    in.number()));
 
     /** Whether a partition that has obeyed as far as a stamp may go on from there. */
     public boolean follows(Stamp obeyed) {
@@ -89,12 +100,17 @@ public final class Lineage {
     public boolean repeats(Mandate earlier) {
       return stamp.mark == earlier.stamp.mark
           && lossFoundAt == earlier.lossFoundAt
-          && Objects.equals(restore, earlier.restore);
+          && Objects.equals(restore, earlier.restore)
+          && erasure == null
+          && purges == earlier.purges;
     }
 
     /** Whether the partition could not obey an earlier one, or would act otherwise. */
     public boolean isNewsAfter(Mandate earlier) {
-      return (vetted != null && !earlier.follows(vetted)) || lossIsOpen != earlier.lossIsOpen;
+      return (vetted != null && !earlier.follows(vetted))
+          || lossIsOpen != earlier.lossIsOpen
+          || !Objects.equals(erasure, earlier.erasure)
+          || erasureAfter != earlier.erasureAfter;
     }
   }
 
@@ -106,6 +122,8 @@ public final class Lineage {
    * @param lossFoundAt rises whenever it finds that it has lost some of its history
    * @param lost what it has lost then
    * @param left its standing then. It may lack any part of the epochs that were not done
+   * @param erasure the stamp of the last that it has taken, or 0
+   * @param cleared how many of those have left its history
    */
   public record Footing(
       Stamp obeyed,
@@ -113,7 +131,9 @@ public final class Lineage {
       long digest,
       long lossFoundAt,
       HistoryLost lost,
-      Directive.Standing left) {
+      Directive.Standing left,
+      long erasure,
+      long cleared) {
     public static final Codec<Footing> CODEC =
         new Codec<>(
             (out, it) -> {
@@ -123,6 +143,7 @@ public final class Lineage {
                   .writer()
                   .accept(out.signed(it.digest).number(it.lossFoundAt), it.lost);
               ControlCodec.STANDING.writer().accept(out, it.left);
+              out.number(it.erasure).number(it.cleared);
             },
             in ->
                 new Footing(
@@ -131,7 +152,9 @@ public final class Lineage {
                     in.signed(),
                     in.number(),
                     HistoryLost.CODEC.reader().apply(in),
-                    ControlCodec.STANDING.reader().apply(in)));
+                    ControlCodec.STANDING.reader().apply(in),
+                    in.number(),
+                    in.number()));
   }
 
   /**

@@ -1,0 +1,196 @@
+package dev.unpick.attach.erase;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.unpick.attach.journal.Commit;
+import dev.unpick.attach.journal.Edit;
+import dev.unpick.attach.journal.Journal;
+import dev.unpick.attach.journal.Packer;
+import dev.unpick.attach.setup.Sessions;
+import dev.unpick.model.api.ErasureCommand.Part;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.postgres.Sql;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * One try at an order. It deletes the rows as the application would, with triggers and cascades.
+ * Then it strips the journal of all that is deleted, so that no undo can bring it back.
+ */
+final class Erasure {
+  /** The application may insert a row again meanwhile. */
+  private static final int ROUNDS = 3;
+
+  private static final Set<String> BUSY = Set.of("55P03", "40P01");
+
+  private final Sql sql;
+  private final Packer packer;
+  private final Journal journal;
+  private final Part order;
+  private final List<Place> places = new ArrayList<>();
+  private final Set<Long> xids = new HashSet<>();
+
+  /** As of the last commit that was read: the rows to strip, and those that still have a key. */
+  private final Set<RowName> gone = new HashSet<>();
+
+  private final Set<RowName> alive = new HashSet<>();
+  private long since;
+  private long through;
+  private long deleted;
+  private String refusal = "";
+
+  /** The connection does not commit by itself. */
+  Erasure(Sql sql, Packer packer, Part order) {
+    this.sql = sql;
+    this.packer = packer;
+    this.order = order;
+    journal = new Journal(sql, packer.layouts());
+  }
+
+  /** It stays unfinished, with nothing deleted, if it lacks a lock. */
+  void carryOut() throws SQLException {
+    sql.run(
+        "insert into unpick.erasures (stamp, until, since) values (?, ?, ?) on conflict do nothing",
+        order.stamp(),
+        order.untilMicros(),
+        packer.pack());
+    since = sql.number("select since from unpick.erasures where stamp = ?", order.stamp());
+    through = since;
+    sql.forEach(
+        "select unnest(xids) from unpick.erasures where stamp = ?",
+        row -> xids.add(row.getLong(1)),
+        order.stamp());
+    sql.connection().commit();
+    for (int round = 0;
+        round < ROUNDS && (round == 0 || (refusal.isEmpty() && !alive.isEmpty()));
+        round++) {
+      if (!tryDeleting() && xids.isEmpty()) {
+        return;
+      }
+      boolean searches = round == 0 && !places.stream().allMatch(Place::isByPrimaryKey);
+      long from = searches && refusal.isEmpty() ? 0 : through + 1;
+      through = packer.pack();
+      journal.scan(from, through, null, this::take);
+    }
+    if (refusal.isEmpty()) {
+      places.forEach(place -> gone.addAll(place.names()));
+      gone.removeAll(alive);
+      refusal = alive.isEmpty() ? "" : "Some rows are inserted again and again";
+    }
+    finish();
+  }
+
+  /** Returns false if it lacks a lock. */
+  private boolean tryDeleting() throws SQLException {
+    try {
+      sql.run("set local lock_timeout = '500ms'");
+      places.clear();
+      for (String table : order.tables()) {
+        places.add(new Place(sql, packer.layouts(), table, order.keys()));
+      }
+      Sessions.onPath(
+          sql, places.stream().map(it -> it.path).distinct().collect(joining(", ")), this::delete);
+      long xid = sql.number("select pg_current_xact_id()");
+      sql.run("update unpick.erasures set xids = xids || ? where stamp = ?", xid, order.stamp());
+      sql.connection().commit();
+      xids.add(xid);
+      refusal = "";
+      return true;
+    } catch (Place.Refused e) {
+      sql.connection().rollback();
+      refusal = requireNonNull(e.getMessage());
+      return true;
+    } catch (SQLException e) {
+      String state = String.valueOf(e.getSQLState());
+      if (state.matches("null|(08|53|57|58).*")) {
+        throw e;
+      }
+      sql.connection().rollback();
+      // The later lines have values, and so may a trigger's own message.
+      String said = String.valueOf(e.getMessage());
+      refusal =
+          state.matches("(23|42).*") && !said.contains("RAISE")
+              ? said.lines().findFirst().orElse("").replaceFirst("^ERROR: ", "")
+              : "The delete failed with SQLSTATE " + state + ". PostgreSQL's log has the reason";
+      return !BUSY.contains(state);
+    }
+  }
+
+  /** In one statement, so that foreign keys between the tables are checked after all of it. */
+  private void delete() throws SQLException {
+    Object[] keys = Collections.nCopies(places.size(), order.keys()).toArray();
+    int rowless = 0;
+    for (Place place : places) {
+      String found =
+          "select pg_catalog.count(distinct t.%s) from %s".formatted(place.column, place.rows);
+      rowless += place.keys.size() - (int) sql.number(found, order.keys());
+    }
+    sql.texts(
+        IntStream.range(0, places.size())
+            .mapToObj(at -> "d%d as (delete from %s)".formatted(at, places.get(at).rows))
+            .collect(joining(", ", "with ", " select 1")),
+        keys);
+    sql.run("set constraints all immediate");
+    for (Place place : places) {
+      if (!sql.texts("select 1 from " + place.rows + " limit 1", order.keys()).isEmpty()) {
+        throw new Place.Refused(
+            "A trigger keeps rows of " + place.name + ", or they were inserted again");
+      }
+    }
+    if (xids.isEmpty()) {
+      sql.run(
+          "update unpick.erasures set rowless = ? where stamp operator(pg_catalog.=) ?",
+          rowless,
+          order.stamp());
+    }
+  }
+
+  private void take(Commit commit) {
+    boolean isOwn = commit.number() > since && xids.contains(commit.xid());
+    for (Edit edit : commit.edits()) {
+      RowName row = edit.row();
+      alive.remove(row);
+      if (edit.after() != null) {
+        gone.remove(row);
+        if (places.stream().anyMatch(it -> it.has(edit.layout(), edit.after()))) {
+          alive.add(row);
+        }
+      } else if (isOwn
+          || (refusal.isEmpty()
+              && places.stream().anyMatch(it -> it.has(edit.layout(), edit.before())))) {
+        gone.add(row);
+        deleted += isOwn ? 1 : 0;
+      }
+    }
+  }
+
+  private void finish() throws SQLException {
+    boolean maybeSeen =
+        gone.stream()
+            .map(RowName::table)
+            .distinct()
+            .flatMap(it -> packer.layouts().ofGeneration(it).stream())
+            .anyMatch(it -> it.body().rules() != null);
+    journal.strip(gone, maybeSeen, through);
+    List<RowName> names = List.copyOf(gone);
+    sql.run(
+        "insert into unpick.erased select ?, place, generation, key from unnest(?::bigint[],"
+            + " ?::text[]) with ordinality names (generation, key, place)",
+        order.stamp(),
+        names.stream().map(RowName::table).toList(),
+        names.stream().map(RowName::key).toList());
+    sql.run(
+        "update unpick.erasures set through = ?, rows = ?, refusal = ? where stamp = ?",
+        through,
+        deleted,
+        refusal,
+        order.stamp());
+    sql.connection().commit();
+  }
+}

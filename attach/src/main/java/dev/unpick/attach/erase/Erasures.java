@@ -1,0 +1,73 @@
+package dev.unpick.attach.erase;
+
+import dev.unpick.attach.journal.Packer;
+import dev.unpick.model.api.ErasureCommand.Part;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.model.attach.Synced;
+import dev.unpick.postgres.Sql;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out each order to erase once, and remembers its rows' names for an Unpick that is
+ * restored. The connection commits each statement.
+ */
+public record Erasures(Sql sql, Packer packer) {
+  private static final int NAMES_PER_REPORT = 1000;
+
+  /** The last number from before an order's end. Null if it has yet to get its locks. */
+  public @Nullable Long carryOut(Part order) throws SQLException {
+    if (through(order) == null && !order.tables().isEmpty()) {
+      packer.rewriting().lock();
+      try {
+        sql.connection().setAutoCommit(false);
+        new Erasure(sql, packer, order).carryOut();
+        sql.connection().setAutoCommit(true);
+      } finally {
+        packer.rewriting().unlock();
+      }
+    }
+    return through(order);
+  }
+
+  private @Nullable Long through(Part order) throws SQLException {
+    List<String> found =
+        sql.texts(
+            "select through from unpick.erasures where stamp = ? and through is not null",
+            order.stamp());
+    return found.isEmpty() ? null : Long.valueOf(found.getFirst());
+  }
+
+  /** For an order that has been carried out. */
+  public Sync.Erased report(Synced.Erasing due) throws SQLException {
+    long stamp = due.part().stamp();
+    var names = new ArrayList<RowName>();
+    sql.forEach(
+        "select generation, key from unpick.erased where stamp = ? and place > ? order by place"
+            + " limit ?",
+        row -> names.add(new RowName(row.getLong(1), row.getString(2))),
+        stamp,
+        due.named(),
+        NAMES_PER_REPORT);
+    var found = new ArrayList<Sync.Erased>();
+    sql.forEach(
+        "select rows, rowless, refusal from unpick.erasures where stamp = ?",
+        row -> {
+          String why = row.getString(3);
+          List<String> refusals =
+              why.isEmpty() ? List.of() : List.of("The database has kept its rows: " + why);
+          found.add(
+              new Sync.Erased(stamp, due.named(), names, row.getLong(1), row.getInt(2), refusals));
+        },
+        stamp);
+    return found.getFirst();
+  }
+
+  /** Not while Unpick waits for any. */
+  public void expire() throws SQLException {
+    sql.run("delete from unpick.erasures where until < extract(epoch from now()) * 1e6");
+  }
+}

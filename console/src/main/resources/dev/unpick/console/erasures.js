@@ -1,0 +1,70 @@
+// The orders to erase keys, and when each one's last byte is gone.
+
+import { get, post, session } from "./api.js";
+import { card, confirmWithReason, empty, field, h, region, table } from "./dom.js";
+import { count, plural, time } from "./format.js";
+
+const listed = (text, separator) =>
+  text
+    .split(separator)
+    .map((each) => each.trim())
+    .filter(Boolean);
+
+function erase() {
+  const places = h("input", { name: "places", required: true });
+  const keys = h("textarea", { name: "keys", rows: 5, required: true, spellcheck: false });
+  const body = [
+    h("p.banner.bad", {}, "No repair and no restore brings these rows back."),
+    field("Where", places, "Services, or an attached database's tables as db.table, with commas between."),
+    field("Keys", keys, "One on each line. The reason is kept, so name nobody in it."),
+  ];
+  confirmWithReason({ title: "Erase keys", body, verb: "Erase" }, (reason, key) =>
+    post("erasures", { places: listed(places.value, ","), keys: listed(keys.value, "\n"), reason }, key),
+  );
+}
+
+const row = (erasure) =>
+  h(
+    "tr",
+    {},
+    h("td.number", {}, erasure.id),
+    h("td", {}, time(erasure.orderedMicros), h("p", {}, `${erasure.principal}: ${erasure.reason}`)),
+    h(
+      "td",
+      {},
+      `${plural(erasure.keys, "key")} in ${erasure.places.join(", ")}`,
+      erasure.rowless > 0 && h("p", {}, `${count(erasure.rowless)} had no row`),
+      erasure.refused.map((text) => h("p.holdup", {}, text)),
+    ),
+    h("td.number", {}, count(erasure.rows)),
+    h(
+      "td",
+      {},
+      erasure.state,
+      erasure.waitingFor.length > 0 && h("p.holdup", {}, `Waits for ${erasure.waitingFor.join(", ")}`),
+    ),
+    h(
+      "td",
+      {},
+      time(erasure.goneMicros),
+      erasure.heldBy && h("p.holdup", {}, `Later, while history is needed by ${erasure.heldBy}`),
+    ),
+  );
+
+export function erasuresCard(page) {
+  const list = region("div", (erasures) =>
+    erasures.length > 0
+      ? [
+          table(["#Erasure", "Ordered", "What", "#Rows deleted", "State", "Last byte gone"], erasures.map(row)),
+          h("h3", {}, "Not reached"),
+          h(
+            "ul",
+            {},
+            [...new Set(erasures.flatMap((each) => each.unreached))].map((text) => h("li", {}, text)),
+          ),
+        ]
+      : empty("No key has been erased."),
+  );
+  page.every(2000, async () => list.show((await get("erasures", { limit: 20 })).erasures));
+  return card("Latest erasures", list, session.mayOperate && h("button", { onclick: erase }, "Erase keys…"));
+}

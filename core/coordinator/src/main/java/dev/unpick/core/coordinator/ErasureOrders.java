@@ -1,0 +1,190 @@
+package dev.unpick.core.coordinator;
+
+import static dev.unpick.core.coordinator.Orders.require;
+
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import dev.unpick.model.api.AuditCommand;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.ErasureCommand;
+import dev.unpick.model.api.ErasureCommand.Order;
+import dev.unpick.model.api.ErasureCommand.Part;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import dev.unpick.model.topology.Safeguards;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+
+/** Checks an order to erase, divides it among the partitions, and puts it on record. */
+final class ErasureOrders {
+  private static final int MAX_LISTED = 1000;
+
+  private final Catalog catalog;
+  private final Erasures erasures;
+  private final Orders orders;
+  private final Endorsements endorsements;
+  private final StandingOrders standing;
+
+  /** Ids, by the hash of an author and its idempotency key. */
+  private final StateTable<Long, Long> known;
+
+  ErasureOrders(
+      Staging staging,
+      Catalog catalog,
+      Erasures erasures,
+      Orders orders,
+      Endorsements endorsements,
+      StandingOrders standing) {
+    this.catalog = catalog;
+    this.erasures = erasures;
+    this.orders = orders;
+    this.endorsements = endorsements;
+    this.standing = standing;
+    known =
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.ERASURE_BY_KEY,
+            hash -> Keys.of(hash.longValue()),
+            Codec.NUMBER);
+  }
+
+  Reply submit(ErasureCommand command, Safeguards safeguards, Expiry expiry, long now) {
+    return new Reply.Erasures(
+        execute(command, now),
+        safeguards.retentionMicros(),
+        TimeUnit.SECONDS.toMicros(expiry.overdueSeconds()),
+        expiry.holder(),
+        now);
+  }
+
+  private List<Order> execute(ErasureCommand command, long now) {
+    return switch (command) {
+      case ErasureCommand.Erase order -> List.of(take(order, now));
+      case ErasureCommand.ListErasures(long before, int limit) ->
+          LongStream.iterate(
+                  Math.clamp(before, 1, erasures.lastId() + 1) - 1, id -> id > 0, id -> id - 1)
+              .limit(Math.clamp(limit, 0, MAX_LISTED))
+              .mapToObj(erasures::order)
+              .toList();
+    };
+  }
+
+  private Order take(ErasureCommand.Erase command, long now) {
+    Control.Author author = command.author();
+    List<String> places = command.places().stream().distinct().sorted().toList();
+    List<String> keys = command.keys().stream().distinct().sorted().toList();
+    long key = Hashes.of(Hashes.of(0, author.principal()), author.idempotencyKey());
+    Long first = author.idempotencyKey().isEmpty() ? null : known.get(key);
+    if (first != null) {
+      return repeated(erasures.order(first), places, keys);
+    }
+    orders.requireValid(author);
+    long last = erasures.lastId();
+    long stamp = Math.max(now, last == 0 ? 0 : erasures.order(last).stamp() + 1);
+    Map<Integer, Part> parts = divide(stamp, command.backupMicros(), places, keys);
+    long subject = Hashes.of(0, Json.write(List.of(places, keys)));
+    endorsements.requireForErasure(author, subject, now);
+    Order order =
+        erasures.add(
+            new Order(
+                0,
+                stamp,
+                author.principal(),
+                author.reason(),
+                places,
+                keys.size(),
+                List.copyOf(parts.keySet()),
+                command.backupMicros(),
+                null),
+            parts);
+    known.put(key, order.id());
+    var _ = standing.record(noteOf(author, order), now);
+    return order;
+  }
+
+  static AuditCommand.Note noteOf(Control.Author author, Order order) {
+    String detail =
+        "erasure %d: %d %s in %s"
+            .formatted(
+                order.id(),
+                order.keys(),
+                order.keys() == 1 ? "key" : "keys",
+                String.join(", ", order.places()));
+    return new AuditCommand.Note(author, "erase", detail);
+  }
+
+  private Order repeated(Order first, List<String> places, List<String> keys) {
+    Map<Integer, Part> parts = erasures.partsOf(first);
+    require(
+        first.places().equals(places)
+            && (parts == null
+                || parts.equals(divide(first.stamp(), first.backupMicros(), places, keys))),
+        Problem.KEY_REUSED,
+        "This idempotency key was used for a different command");
+    return first;
+  }
+
+  private Map<Integer, Part> divide(
+      long stamp, long backupMicros, List<String> places, List<String> keys) {
+    long until = stamp + backupMicros + TimeUnit.DAYS.toMicros(1);
+    check(!places.isEmpty() && !keys.isEmpty(), "Name at least one service, and one key");
+    require(
+        (long) places.size() * keys.size() <= ErasureCommand.MAX_KEYS,
+        Problem.TOO_LARGE,
+        "One order erases at most %d keys, counted once in each place"
+            .formatted(ErasureCommand.MAX_KEYS));
+    for (String key : keys) {
+      check(
+          !key.isEmpty() && key.length() <= Limits.KEY_CHARS,
+          "A key has 1 to %d characters".formatted(Limits.KEY_CHARS));
+    }
+    var parts = new TreeMap<Integer, Part>();
+    for (String place : places) {
+      String[] names = place.split("\\.", 2);
+      Deployment service = catalog.find(names[0]).orElse(null);
+      if (service == null) {
+        throw new Refusal(Problem.NOT_FOUND, "There is no service %.63s".formatted(names[0]));
+      }
+      if (Attached.is(service.service())) {
+        check(names.length == 2, "%s is a database: name a table, as %<s.TABLE".formatted(place));
+        parts
+            .computeIfAbsent(
+                service.firstPartition(), _ -> new Part(stamp, new ArrayList<>(), keys, until))
+            .tables()
+            .add(names[1]);
+        continue;
+      }
+      check(names.length == 1, "A key is erased in all tables at once: name only " + names[0]);
+      for (String key : keys) {
+        check(
+            !key.contains("/"),
+            "A key is erased with all rows under it: leave out the / and what follows it");
+        parts
+            .computeIfAbsent(
+                service.partitionOf(key), _ -> new Part(stamp, List.of(), new ArrayList<>(), until))
+            .keys()
+            .add(key);
+      }
+    }
+    return parts;
+  }
+
+  private static void check(boolean holds, String mistake) {
+    require(holds, Problem.BAD_REQUEST, mistake);
+  }
+}

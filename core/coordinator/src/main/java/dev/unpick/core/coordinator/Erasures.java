@@ -1,0 +1,214 @@
+package dev.unpick.core.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.core.control.Lineage;
+import dev.unpick.core.control.Purges;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.api.ErasureCommand.Order;
+import dev.unpick.model.api.ErasureCommand.Part;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the orders to erase, and hands each partition the parts that it lacks. So one that has gone
+ * back in time gets them again. The keys are kept only for as long as that can happen.
+ */
+final class Erasures {
+  private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
+
+  private final StateTable<Long, Order> orders;
+  private final StateTable<PartId, Part> parts;
+  private final Register<Books> books;
+  private final Register<Long> purges;
+
+  /** By partition, the stamps of the orders that are not retired, oldest first. */
+  private final Map<Integer, List<Long>> stamps = new HashMap<>();
+
+  private final Map<Integer, Lineage.Footing> heard = new HashMap<>();
+  private List<Order> retiring = List.of();
+  private byte @Nullable [] blankingFrom;
+
+  private record PartId(long stamp, int partition) {
+    byte[] key() {
+      return new Encoder().fixed(stamp).number(partition).toBytes();
+    }
+  }
+
+  /**
+   * @param retired the orders up to this id have no keys any more
+   * @param cleared each partition's {@link Lineage.Footing#cleared} at the last purge
+   */
+  private record Books(long last, long retired, long tidiedMicros, Map<Integer, Long> cleared) {}
+
+  Erasures(Staging staging) {
+    orders =
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.ERASURES,
+            id -> Keys.of(id.longValue()),
+            Codec.json(Order.class));
+    parts =
+        staging.table(
+            Spaces.CONTROL, Tables.Control.ERASURE_KEYS, PartId::key, Codec.json(Part.class));
+    books =
+        staging.register(
+            Spaces.CONTROL,
+            Tables.Control.ERASURE_BOOKS,
+            Codec.json(Books.class),
+            new Books(0, 0, 0, Map.of()));
+    purges = staging.register(Spaces.META, Tables.Meta.PURGES, Codec.NUMBER, 0L);
+    live().forEach(this::index);
+  }
+
+  private List<Order> live() {
+    return LongStream.rangeClosed(books.get().retired + 1, books.get().last)
+        .mapToObj(this::order)
+        .toList();
+  }
+
+  private void index(Order order) {
+    order.partitions().forEach(it -> stampsOf(it).add(order.stamp()));
+  }
+
+  private List<Long> stampsOf(int partition) {
+    return stamps.computeIfAbsent(partition, _ -> new ArrayList<>());
+  }
+
+  long lastId() {
+    return books.get().last;
+  }
+
+  Order order(long id) {
+    return requireNonNull(orders.get(id));
+  }
+
+  /** Gives an order the next id. */
+  Order add(Order given, Map<Integer, Part> byPartition) {
+    Books old = books.get();
+    Order order = given.as(old.last + 1, null);
+    books.set(new Books(order.id(), old.retired, old.tidiedMicros, old.cleared));
+    orders.put(order.id(), order);
+    byPartition.forEach((partition, part) -> parts.put(new PartId(part.stamp(), partition), part));
+    index(order);
+    return order;
+  }
+
+  /** Null once it is retired. */
+  @Nullable Map<Integer, Part> partsOf(Order order) {
+    if (order.retiredMicros() != null) {
+      return null;
+    }
+    var all = new TreeMap<Integer, Part>();
+    order.partitions().forEach(it -> all.put(it, partOf(order.stamp(), it)));
+    return all;
+  }
+
+  private Part partOf(long stamp, int partition) {
+    return requireNonNull(parts.get(new PartId(stamp, partition)));
+  }
+
+  void hear(int partition, Lineage.Footing footing) {
+    heard.put(partition, footing);
+  }
+
+  /** A partition whose last is not known here is shown them all, and passes over those it has. */
+  @Nullable Part nextFor(int partition) {
+    Lineage.Footing footing = heard.get(partition);
+    List<Long> all = stamps.getOrDefault(partition, List.of());
+    int next = footing == null ? all.size() : all.lastIndexOf(footing.erasure()) + 1;
+    return next == all.size() ? null : partOf(all.get(next), partition);
+  }
+
+  long takenBy(int partition) {
+    Lineage.Footing footing = heard.get(partition);
+    return footing == null ? 0 : footing.erasure();
+  }
+
+  long purges() {
+    return purges.get();
+  }
+
+  /** Once a day it deletes the keys that are due, and has files purged if anything has left. */
+  void tidy(RepairStore repairs, Reports reports, long now) {
+    long horizon = repairs.coordinatorState().horizon;
+    if (Purges.at(purges.get(), now) != purges.get()) {
+      purges.set(Purges.at(purges.get(), now));
+    }
+    Books old = books.get();
+    if (horizon == 0 || Math.abs(now - old.tidiedMicros) < DAY_MICROS) {
+      return;
+    }
+    if (blankingFrom == null) {
+      retiring =
+          LongStream.rangeClosed(old.retired + 1, old.last)
+              .mapToObj(this::order)
+              .takeWhile(order -> isDue(order, horizon, now))
+              .toList();
+    }
+    if (!retiring.isEmpty()) {
+      blankingFrom =
+          repairs
+              .verdicts()
+              .blank(blankingFrom, it -> retiring.stream().anyMatch(order -> covers(order, it)));
+      if (blankingFrom != null) {
+        return;
+      }
+      reports.saveAnew();
+    }
+    long retired = old.retired + retiring.size();
+    for (Order order : retiring) {
+      orders.put(order.id(), order.as(order.id(), now));
+      for (int partition : order.partitions()) {
+        parts.put(new PartId(order.stamp(), partition), null);
+        stampsOf(partition).removeFirst();
+      }
+    }
+    var cleared = new TreeMap<>(old.cleared);
+    heard.forEach((it, footing) -> cleared.compute(it, (_, _) -> nullIfZero(footing.cleared())));
+    if (retired > old.retired || !cleared.equals(old.cleared)) {
+      books.set(new Books(old.last, retired, now, cleared));
+      purges.set(Purges.next(purges.get(), now));
+    }
+  }
+
+  private static boolean covers(Order order, Ruling.Verdict verdict) {
+    return order.partitions().contains(verdict.action().partition())
+        && verdict.action().position().clock() < order.stamp();
+  }
+
+  /** A verdict without its input, if that names a key which has been erased since its action. */
+  Ruling.Verdict shown(Ruling.Verdict verdict) {
+    int partition = verdict.action().partition();
+    return ErasedVerdicts.hasInput(verdict)
+            && stamps.getOrDefault(partition, List.of()).stream()
+                .filter(stamp -> verdict.action().position().clock() < stamp)
+                .anyMatch(stamp -> ErasedVerdicts.names(verdict, partOf(stamp, partition).keys()))
+        ? ErasedVerdicts.blank(verdict)
+        : verdict;
+  }
+
+  private static @Nullable Long nullIfZero(long count) {
+    return count == 0 ? null : count;
+  }
+
+  private boolean isDue(Order order, long horizon, long now) {
+    return order.stamp() < horizon
+        && order.stamp() + order.backupMicros() + DAY_MICROS < now
+        && order.partitions().stream().allMatch(it -> heard.containsKey(it) && nextFor(it) == null);
+  }
+}

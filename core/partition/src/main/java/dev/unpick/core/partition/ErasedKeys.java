@@ -1,0 +1,403 @@
+package dev.unpick.core.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.core.control.Lineage;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.core.state.Timelines;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.ErasureCommand.Part;
+import dev.unpick.model.api.ErasureCommand.Progress;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.attach.CellTable;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.model.attach.Synced;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that a partition has been told to erase. Each has a mark until no history is left from
+ * before that. While there are none, no question here reads the store. See journal/erasure.md.
+ */
+public final class ErasedKeys {
+  private static final Codec<Mark> MARK =
+      new Codec<>(
+          (out, it) ->
+              out.list(it.stamps, Encoder::number)
+                  .number(it.served)
+                  .list(it.erasures, Encoder::position)
+                  .flag(it.repeated),
+          in ->
+              new Mark(
+                  in.list(Decoder::number), in.count(), in.list(Decoder::position), in.flag()));
+
+  private static final int MARKS_PER_TICK = 1024;
+
+  private final boolean isAttached;
+  private final StateTable<String, Mark> marks;
+
+  /** The names whose rows have yet to be deleted. */
+  private final StateTable<String, Boolean> queue;
+
+  private final StateTable<Long, Synced.Erasing> unnamed;
+
+  /** Kept for ever, so that no order is carried out twice. */
+  private final StateTable<Long, Progress> progress;
+
+  /** The stamps of the orders that have not been cleared. */
+  private final Register<List<Long>> live;
+
+  /** Those of them whose keys an open epoch may have in its blocks. */
+  private final Register<List<Long>> exposed;
+
+  private final Register<Long> taken;
+  private final Register<Long> cleared;
+
+  /** Each replica watches it in its store. */
+  private final Register<Long> purges;
+
+  private boolean hasQueue;
+  private List<Long> clearing = List.of();
+  private byte @Nullable [] clearingFrom;
+
+  /**
+   * @param stamps the orders that name it
+   * @param served how many of those have had its rows deleted
+   * @param erasures the actions that left it without a row
+   * @param repeated whether the last order was given before a loss, and taken after it
+   */
+  private record Mark(List<Long> stamps, int served, List<Position> erasures, boolean repeated) {
+    static final Mark NONE = new Mark(List.of(), 0, List.of(), false);
+  }
+
+  public ErasedKeys(Staging staging, boolean isAttached) {
+    this.isAttached = isAttached;
+    marks = staging.table(Spaces.META, Tables.Meta.ERASED_KEYS, ErasedKeys::keyOf, MARK);
+    queue =
+        staging.table(
+            Spaces.META, Tables.Meta.ERASURE_QUEUE, ErasedKeys::keyOf, Timelines.NO_VALUE);
+    unnamed = byStamp(staging, Tables.Meta.ERASURE_PARTS, Synced.Erasing.class);
+    progress = byStamp(staging, Tables.Meta.ERASURE_PROGRESS, Progress.class);
+    live = staging.register(Spaces.META, Tables.Meta.ERASURES_LIVE, Codec.NUMBERS, List.of());
+    exposed = staging.register(Spaces.META, Tables.Meta.ERASURES_EXPOSED, Codec.NUMBERS, List.of());
+    taken = staging.register(Spaces.META, Tables.Meta.ERASURES_TAKEN, Codec.NUMBER, 0L);
+    cleared = staging.register(Spaces.META, Tables.Meta.ERASURES_CLEARED, Codec.NUMBER, 0L);
+    purges = staging.register(Spaces.META, Tables.Meta.PURGES, Codec.NUMBER, 0L);
+    hasQueue = any();
+  }
+
+  private static <V> StateTable<Long, V> byStamp(Staging staging, char tag, Class<V> type) {
+    return staging.table(Spaces.META, tag, stamp -> Keys.of(stamp.longValue()), Codec.json(type));
+  }
+
+  private static byte[] keyOf(String name) {
+    return Keys.of(new RowRef(0, name));
+  }
+
+  public boolean any() {
+    return !live.get().isEmpty();
+  }
+
+  /** The stamp of the last order that it was shown, or 0. */
+  public long taken() {
+    return taken.get();
+  }
+
+  public long cleared() {
+    return cleared.get();
+  }
+
+  public List<Long> live() {
+    return live.get();
+  }
+
+  /** Null if it has not taken that order. */
+  public @Nullable Progress progress(long stamp) {
+    return progress.get(stamp);
+  }
+
+  /** Takes what a mandate has for it. Returns whether there may be more orders. */
+  public boolean lacksSome(Lineage.Mandate mandate, long lossFoundAt) {
+    if (mandate.purges() > purges.get()) {
+      purges.set(mandate.purges());
+    }
+    if (mandate.erasure() != null && mandate.erasureAfter() == taken.get()) {
+      take(mandate.erasure(), lossFoundAt);
+    }
+    return mandate.erasure() != null;
+  }
+
+  /** A part with tables waits for the database, which then {@linkplain #name names} its rows. */
+  private void take(Part part, long lossFoundAt) {
+    long stamp = part.stamp();
+    taken.set(stamp);
+    if (progress.get(stamp) != null) {
+      return;
+    }
+    live.set(plus(live.get(), stamp));
+    progress.put(
+        stamp, new Progress(stamp, isAttached ? 1 : part.keys().size(), 0, 0, 0, 0, List.of()));
+    if (isAttached) {
+      unnamed.put(stamp, new Synced.Erasing(part, 0));
+    } else {
+      part.keys().forEach(key -> mark(key, stamp, stamp < lossFoundAt));
+    }
+  }
+
+  /** The first order that an attached database's rows still wait for. */
+  public Synced.@Nullable Erasing erasing() {
+    for (long stamp : isAttached ? live.get() : List.<Long>of()) {
+      if (requireNonNull(progress.get(stamp)).left() > 0) {
+        var named = new Synced.Erasing(new Part(stamp, List.of(), List.of(), 0), 0);
+        return Objects.requireNonNullElse(unnamed.get(stamp), named);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * An attached database has deleted an order's rows, and gives the next of their names. Returns
+   * false for a repeat.
+   */
+  public boolean name(Sync.Erased page, long now) {
+    long stamp = page.stamp();
+    Synced.Erasing due = unnamed.get(stamp);
+    if (due == null || due.named() != page.from()) {
+      return false;
+    }
+    int count = page.names().size();
+    unnamed.put(stamp, count == 0 ? null : new Synced.Erasing(due.part(), due.named() + count));
+    page.names().forEach(row -> mark(nameOf(row), stamp, false));
+    update(
+        stamp,
+        it ->
+            new Progress(
+                stamp,
+                it.left() + (count == 0 ? -1 : count),
+                page.rows(),
+                page.rowless(),
+                Math.max(now, it.lastCopy()),
+                0,
+                page.refusals()));
+    return true;
+  }
+
+  private void mark(String name, long stamp, boolean repeated) {
+    Mark old = Objects.requireNonNullElse(marks.get(name), Mark.NONE);
+    marks.put(name, new Mark(plus(old.stamps, stamp), old.served, old.erasures, repeated));
+    enqueue(name);
+  }
+
+  private void enqueue(String name) {
+    queue.put(name, true);
+    hasQueue = true;
+  }
+
+  /** Some of the names whose rows have yet to be deleted, after one. */
+  public List<String> queued(@Nullable String after, int limit) {
+    if (!hasQueue) {
+      return List.of();
+    }
+    char tag = Tables.Meta.ERASURE_QUEUE;
+    byte[] from = Staging.tagged(tag, keyOf(after == null ? "" : after + "\0"));
+    List<String> names =
+        queue.scan(from, new byte[] {(byte) (tag + 1)}, limit).stream()
+            .map(it -> Keys.row(Staging.untagged(it.key())).key())
+            .toList();
+    hasQueue = after != null || !names.isEmpty();
+    return names;
+  }
+
+  /** Whether a key's rows have yet to be deleted. Until then nobody is shown them. */
+  public boolean isQueued(String rowKey) {
+    return hasQueue && queue.get(RowRef.partitionKey(rowKey)) != null;
+  }
+
+  /**
+   * An erasure has deleted some of a name's rows, or the last.
+   *
+   * @param keptUntil something has its name until this clock value has expired
+   */
+  public void erased(
+      String name, Action erasure, boolean isLast, long keptUntil, boolean amidRepair) {
+    Mark old = requireNonNull(marks.get(name));
+    if (isLast) {
+      queue.put(name, null);
+      List<Position> erasures = plus(old.erasures, erasure.position());
+      marks.put(name, new Mark(old.stamps, old.stamps.size(), erasures, old.repeated));
+    }
+    int rows = isAttached ? 0 : erasure.run().writes().size();
+    for (long stamp : old.stamps) {
+      boolean ends = isLast && old.stamps.indexOf(stamp) >= old.served;
+      update(
+          stamp,
+          it ->
+              new Progress(
+                  stamp,
+                  it.left() - (ends ? 1 : 0),
+                  it.rows() + (stamp == old.stamps.getLast() ? rows : 0),
+                  it.rowless() + (ends && rows == 0 && !isAttached ? 1 : 0),
+                  keptUntil,
+                  0,
+                  it.notes()));
+    }
+    if (amidRepair) {
+      expose(old.stamps);
+    }
+  }
+
+  private void update(long stamp, UnaryOperator<Progress> change) {
+    progress.put(stamp, change.apply(requireNonNull(progress.get(stamp))));
+  }
+
+  /**
+   * Erases a key again if a live action belongs before its erasure: it was on its way then, or it
+   * had run in a history that is lost.
+   */
+  public void ran(Action action, boolean again) {
+    if (!any() || (action.origin() instanceof Origin.Request && !again)) {
+      return;
+    }
+    long sent =
+        switch (action.origin()) {
+          case Origin.Request _ -> Long.MAX_VALUE;
+          case Origin.Called call -> call.parent().clock();
+          case Origin.Result result -> result.action().clock();
+        };
+    Mark mark = marks.get(action.key());
+    if (mark != null && (sent < mark.stamps.getLast() || (again && mark.repeated))) {
+      enqueue(action.key());
+    }
+  }
+
+  /** What is erased as one: a partition key, or a row of an attached database. */
+  public String nameOf(RowRef row) {
+    return isAttached && row.table() == Attached.CELLS
+        ? nameOf(CellTable.Page.parse(row.key()).row())
+        : RowRef.partitionKey(row.key());
+  }
+
+  public static String nameOf(RowName row) {
+    return CellTable.Page.of(row, 0).ref().key();
+  }
+
+  /** Whether what a name had at a position is erased. */
+  public boolean hides(String name, Position position) {
+    Mark mark = any() ? marks.get(name) : null;
+    return mark != null
+        && ((hasQueue && queue.get(name) != null) || !mark.erasures.getLast().isBefore(position));
+  }
+
+  /** A repair has drafted a key's actions from a position on. Returns the erasures after that. */
+  public List<Position> drafted(String key, Position from) {
+    if (isAttached && any()) {
+      expose(live.get().stream().filter(it -> from.clock() <= lastCopyOf(it)).toList());
+    }
+    Mark mark = any() ? marks.get(key) : null;
+    if (mark == null) {
+      return List.of();
+    }
+    List<Position> later = mark.erasures.stream().filter(from::isBefore).toList();
+    if (!later.isEmpty()) {
+      expose(mark.stamps);
+    }
+    return later;
+  }
+
+  private long lastCopyOf(long stamp) {
+    return requireNonNull(progress.get(stamp)).lastCopy();
+  }
+
+  private void expose(List<Long> stamps) {
+    if (!exposed.get().containsAll(stamps)) {
+      exposed.set(Stream.concat(exposed.get().stream(), stamps.stream()).distinct().toList());
+    }
+  }
+
+  /** An epoch has closed, and its blocks expire with the history of this clock value. */
+  public void blocksKept(long keptAt) {
+    for (long stamp : exposed.get()) {
+      update(
+          stamp,
+          it ->
+              new Progress(
+                  stamp,
+                  it.left(),
+                  it.rows(),
+                  it.rowless(),
+                  Math.max(keptAt, it.lastCopy()),
+                  0,
+                  it.notes()));
+    }
+  }
+
+  public void epochsClosed() {
+    if (!exposed.get().isEmpty()) {
+      exposed.set(List.of());
+    }
+  }
+
+  /**
+   * Forgets some keys of the orders of which nothing is left from a clock value on. Returns whether
+   * there may be more.
+   */
+  public boolean clear(long sweptBefore, long now) {
+    List<Long> due =
+        live.get().stream()
+            .filter(stamp -> requireNonNull(progress.get(stamp)).left() == 0)
+            .filter(stamp -> lastCopyOf(stamp) < sweptBefore && !exposed.get().contains(stamp))
+            .toList();
+    if (due.isEmpty() || !queued(null, 1).isEmpty()) {
+      return !due.isEmpty();
+    }
+    char tag = Tables.Meta.ERASED_KEYS;
+    clearingFrom =
+        marks.visitPage(
+            clearingFrom != null && due.equals(clearing) ? clearingFrom : new byte[] {(byte) tag},
+            new byte[] {(byte) (tag + 1)},
+            MARKS_PER_TICK,
+            found -> unmark(Keys.row(Staging.untagged(found.key())).key(), found.value(), due));
+    clearing = due;
+    if (clearingFrom == null) {
+      for (long stamp : due) {
+        update(
+            stamp,
+            it -> new Progress(stamp, 0, it.rows(), it.rowless(), it.lastCopy(), now, it.notes()));
+      }
+      live.set(without(live.get(), due));
+      cleared.set(cleared.get() + due.size());
+    }
+    return clearingFrom != null;
+  }
+
+  private void unmark(String name, Mark old, List<Long> stamps) {
+    List<Long> rest = without(old.stamps, stamps);
+    if (rest.size() < old.stamps.size()) {
+      marks.put(
+          name, rest.isEmpty() ? null : new Mark(rest, rest.size(), old.erasures, old.repeated));
+    }
+  }
+
+  private static List<Long> without(List<Long> all, List<Long> some) {
+    return all.stream().filter(it -> !some.contains(it)).toList();
+  }
+
+  private static <T> List<T> plus(List<T> list, T last) {
+    return Stream.concat(list.stream(), Stream.of(last)).toList();
+  }
+}

@@ -1,0 +1,57 @@
+# Erasure
+
+## The problem
+
+In a pilot, a customer was deleted at her request, and a later repair mailed her. Another undo brought her contact back. Her history also stayed readable, and nothing said when it would be gone.
+[History in slices](history-in-slices.md) makes records leave on time. This adds the order, and removes what else had the key.
+
+## The design
+
+**An erasure is an action**, `$erase`, that deletes all rows under a key. It has a position, so the promise needs one more sentence: in the serial replay, an erasure leaves its key with no row.
+The oracle does just that. The engine visits the action whenever a repair has drafted something earlier in that key, and deletes whatever rows the draft has.
+Earlier actions are still replayed, so their calls to other keys are repaired as ever. Their outside steps are left, their values are blanked in answers, and their bytes go when the slice expires.
+
+While a partition has no erasure, each hook asks one cached register, and reads no store.
+
+| Option | Why not |
+|---|---|
+| Rewrite the history's files without the key | Other keys' repairs need its actions, and every slice, snapshot and backup base would be rewritten |
+| Encrypt each key's values, and destroy the key | Every write and replay pays, whether or not anybody is erased |
+| Freeze the key's history | The result would depend on whether the repair or the erasure was ordered first |
+| Ban the key for ever | A list of banned keys, or of their hashes, is personal data that never expires |
+| Send the keys in the revocation log | That never expires either |
+| Let `$erase` scan its key | Only scannable tables record ranges, and the others' live writes would have to pay for that |
+
+**The coordinator keeps the keys** until history has expired and no restore can go back before the order. A partition reports the last order that it has, and obeys nothing until it has them all.
+So a loss needs no code of its own, and a restore only copies the later orders.
+
+**In an attached database the journal is stripped**, since a filter in every undo, and a journal that an idle database never expires, would both have stayed. The feeder does the deletes itself,
+and reports nothing after them until the partition has dropped the rows' cells. Otherwise a row that is inserted again at once would lose its cells.
+
+## What still had the key on the date
+
+`ErasureTest` searches the stores on the date. A one-off run gave the simulator's keys a marker, erased them all at the end of 120 seeds, and did the same in the 26 whose history no open decision held.
+`lab/erasure/run` searches real files: ten hours after the order 46 of them had the customer, and on the date none. With no traffic it was 43 and none.
+
+| Where | Now |
+|---|---|
+| Everything, in an idle cluster: history ages by the partitions' clocks, which only requests move | A partition with an erasure moves its clock each hour |
+| Counter marks, which never expired | They are swept with the tombstones |
+| A row's readers, which last up to 13 days past expiry | The date allows for that, where a table is looked up |
+| The coordinator's verdicts, with inputs and reads, and its saved reports | Blanked when an order's keys are deleted |
+| An attached partition's aliases and lists of children | Swept daily while it has an erasure |
+| RocksDB's tables, until they happen to be compacted | Compacted on request |
+| RocksDB's manifest, with the first and last keys of old tables | Filled until RocksDB starts another. Its size cannot be set from Java once it is open |
+| The log's last segment and the shared log, in a quiet group | Ended on request. The request counts up for a day, so that each group has entries to take snapshots after |
+| Key prefixes in revocations | They stay, and the answer says so |
+
+## Wrong guesses
+
+- A partition took whichever order the coordinator sent next. After losing two, it took the second on the strength of a report from before the loss, and never got the first (seed 83 of `--erasures`). The mandate now names the order before.
+- `verify` called a repair incomplete, since effects were closed with nobody's word. An erasure now counts as one.
+
+## Not done
+
+- A plan's forecast still counts the erased keys' outside effects, so a limit may be asked for that is higher than needed.
+- If the coordinator and a partition are both resumed from before an order, it is lost.
+- Any erasure has every replica rewrite its values, since calls and look-ups carry keys everywhere. That was not timed on a large store.

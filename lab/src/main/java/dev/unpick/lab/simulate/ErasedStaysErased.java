@@ -1,0 +1,157 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.ErasureCommand;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.Erasure;
+import dev.unpick.testkit.MemoryCluster;
+import dev.unpick.testkit.Timeline;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Every order to erase that was taken is carried out, also after a restore. From then on no commit
+ * gives the key a row, unless it has a later action. No step of a repair leaves for its earlier
+ * actions, and their records show nothing of it.
+ */
+final class ErasedStaysErased implements Checker {
+  private final MemoryCluster cluster;
+  private final Inspection inspector;
+  private final Replicas replicas;
+  private final PrivacyDesk desk;
+  private final Map<Key, NavigableSet<Position>> erasures = new HashMap<>();
+
+  /** The latest of any other action, in any history. */
+  private final Map<Key, Position> latest = new HashMap<>();
+
+  /** The same for erasures. */
+  private final Map<Key, Position> everErased = new HashMap<>();
+
+  private final Map<ActionId, Action> actions = new HashMap<>();
+  private final Set<String> attempted = new HashSet<>();
+
+  private record Key(int partition, String name) {}
+
+  ErasedStaysErased(
+      MemoryCluster cluster, Inspection inspector, Replicas replicas, PrivacyDesk desk) {
+    this.cluster = cluster;
+    this.inspector = inspector;
+    this.replicas = replicas;
+    this.desk = desk;
+  }
+
+  @Override
+  public void committed(int partition, Batch batch) {
+    batch.records().forEach(it -> note(partition, HistoryCodec.ACTION.decode(it.bytes())));
+    for (Batch.Put put : batch.puts()) {
+      if (put.space() == Spaces.REVISED && put.value() != null) {
+        note(partition, HistoryCodec.REVISED.decode(put.value()).action());
+      }
+    }
+    for (Batch.Put put : batch.puts()) {
+      if (put.space() == Spaces.ROWS
+          && replicas.stores().get(partition - 1).get(Spaces.ROWS, put.key()) != null) {
+        RowRef row = Keys.row(put.key());
+        var key = new Key(partition, RowRef.partitionKey(row.key()));
+        require(
+            !isErased(key, latest.getOrDefault(key, Position.START)),
+            () -> row + " has come back in partition " + partition);
+      }
+    }
+  }
+
+  private void note(int partition, Action action) {
+    var key = new Key(partition, action.key());
+    if (!action.isErasure()) {
+      latest.merge(key, action.position(), Position::max);
+      actions.put(new ActionId(partition, action.position()), action);
+    } else if (action.run().input().equals(Action.WHOLE_KEY)) {
+      erasures.computeIfAbsent(key, _ -> new TreeSet<>()).add(action.position());
+      everErased.merge(key, action.position(), Position::max);
+    }
+  }
+
+  private boolean isErased(Key key, Position position) {
+    return erasures.containsKey(key) && erasures.get(key).higher(position) != null;
+  }
+
+  /** Whether any history has erased an action's key since. */
+  boolean wasErased(ActionId id) {
+    Action action = actions.get(id);
+    return action != null
+        && id.position()
+            .isBefore(
+                everErased.getOrDefault(new Key(id.partition(), action.key()), Position.START));
+  }
+
+  /** Only what had left before may be repeated, and a live action's own request be made. */
+  void dispatched(Attempt attempt) {
+    ActionId id = attempt.effect().action();
+    Action action = actions.get(id);
+    if (attempted.add(attempt.key())
+        && action != null
+        && attempt.target() instanceof Attempt.Outside
+        && isErased(new Key(id.partition(), action.key()), id.position())) {
+      require(
+          attempt.verb() != Attempt.Verb.VOID
+              && attempt.amends().isEmpty()
+              && action.run().effects().stream()
+                  .anyMatch(
+                      it ->
+                          it.name().equals(attempt.effect().name())
+                              && it.payload().equals(attempt.payload())),
+          () -> "A repair has sent " + attempt + " for " + action);
+    }
+  }
+
+  @Override
+  public void wentBack(int group, long lastClock) {
+    erasures.forEach(
+        (key, all) -> all.removeIf(it -> key.partition == group && it.clock() > lastClock));
+  }
+
+  @Override
+  public void ended() {
+    Map<String, Erasure> shown = new HashMap<>();
+    inspector.erasures(Long.MAX_VALUE, Integer.MAX_VALUE).forEach(it -> shown.put(it.reason(), it));
+    for (ErasureCommand.Erase order : desk.taken()) {
+      Erasure erasure = shown.get(order.author().reason());
+      require(
+          erasure != null && erasure.state() != Erasure.State.ERASING,
+          () -> order + " is shown as " + erasure);
+      for (String service : order.places()) {
+        for (String name : order.keys()) {
+          check(new Key(cluster.catalog().serviceOrThrow(service).partitionOf(name), name));
+        }
+      }
+    }
+  }
+
+  private void check(Key key) {
+    require(isErased(key, Position.START), () -> key + " was never erased");
+    if (cluster.timeline().now() - Timeline.START_MICROS > TimeUnit.DAYS.toMicros(1)) {
+      return; // Some may have expired.
+    }
+    Replicas.history(replicas.stores().get(key.partition - 1)).values().stream()
+        .map(Revised::action)
+        .filter(it -> it.key().equals(key.name) && isErased(key, it.position()))
+        .limit(3)
+        .map(it -> Json.write(inspector.action(new ActionId(key.partition, it.position()))))
+        .forEach(it -> require(!it.contains('"' + key.name), () -> key + " is shown in " + it));
+  }
+}

@@ -1,0 +1,89 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.model.Deployment;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.ErasureCommand;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.testkit.MemoryCluster;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Somebody who erases a few keys at random moments, and repeats each order until it is taken. */
+final class PrivacyDesk {
+  private static final int KEYS = 4;
+  private static final long RETRY_MICROS = 50_000;
+
+  private final Dice dice;
+  private final MemoryCluster cluster;
+  private final List<ErasureCommand.Erase> taken = new ArrayList<>();
+  private final Set<String> asked = new HashSet<>();
+  private int count;
+  private int waiting;
+
+  PrivacyDesk(Dice dice, MemoryCluster cluster) {
+    this.dice = dice;
+    this.cluster = cluster;
+  }
+
+  void eraseWithin(long micros) {
+    for (int left = dice.oneOf(0, 1, 1, 2, 4); left > 0; left--) {
+      waiting++;
+      cluster.timeline().after(dice.between(0, (int) micros), () -> send(draw()));
+    }
+  }
+
+  private ErasureCommand.Erase draw() {
+    List<String> services =
+        dice.shuffled(cluster.catalog().services().stream().map(Deployment::name).toList());
+    String reason = "erasure " + count++;
+    return new ErasureCommand.Erase(
+        new Control.Author("privacy", reason, reason),
+        services.subList(0, dice.between(1, services.size())),
+        List.of(Blueprint.key(dice.below(KEYS)), Blueprint.key(dice.skewed(KEYS))),
+        0);
+  }
+
+  /**
+   * Whether a verdict's input names a key that it has asked about, or may have expired with one.
+   */
+  boolean mayHaveErased(Ruling.Verdict verdict) {
+    boolean isOld =
+        cluster.timeline().now() - verdict.action().position().clock() > TimeUnit.DAYS.toMicros(1);
+    return asked.stream().anyMatch(key -> isOld || verdict.input().contains('"' + key));
+  }
+
+  private void send(ErasureCommand.Erase order) {
+    asked.addAll(order.keys());
+    cluster
+        .coordinator()
+        .submit(
+            order,
+            reply -> {
+              if (reply instanceof Reply.Refused refused && refused.problem().retryable()) {
+                cluster.timeline().after(RETRY_MICROS, () -> send(order));
+                return;
+              }
+              waiting--;
+              if (reply instanceof Reply.Erasures) {
+                taken.add(order);
+              }
+            });
+  }
+
+  /** The coordinator has lost the end of its log, so these may be lost with it. */
+  void forgetOrders() {
+    taken.clear();
+  }
+
+  List<ErasureCommand.Erase> taken() {
+    return taken;
+  }
+
+  int waiting() {
+    return waiting;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.core.control.Purges;
+import dev.unpick.replication.ReplicatedLog;
+import dev.unpick.replication.disk.Durable;
+import dev.unpick.storage.DiskStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Rids one replica's files of what is deleted, when its store {@linkplain Purges asks} for that.
+ * The values are written anew, and then snapshots replace the older ones and the log.
+ */
+final class Purge implements AutoCloseable {
+  /** A snapshot keeps the log from the one before, and the first may be amid the old files. */
+  private static final int SNAPSHOTS = 3;
+
+  /** Between snapshots, so that followers keep up. */
+  private static final long PAUSE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A process's stores share their threads for compaction, and live writes need some. */
+  private static final Semaphore REWRITING = new Semaphore(1);
+
+  /** It has the last round that was finished. */
+  private final Path file;
+
+  private final BooleanSupplier hasRoom;
+  private long dueNanos = System.nanoTime();
+  private long lookedAtIndex;
+
+  /** True if it has saved a snapshot that is yet to be counted. */
+  private volatile CompletableFuture<Boolean> step = CompletableFuture.completedFuture(false);
+
+  /** The round that is under way or finished, or -1 until the file has been read. */
+  private long round = -1;
+
+  private int snapshotsLeft;
+
+  Purge(Path replicaFolder, BooleanSupplier hasRoom) {
+    file = replicaFolder.resolve("purged");
+    this.hasRoom = hasRoom;
+  }
+
+  /** On the replica's thread. Returns the nanoseconds until more is due. */
+  long work(DiskStore store, ReplicatedLog log, long appliedIndex) {
+    if (appliedIndex == lookedAtIndex && step.isDone() && !step.join()) {
+      return Long.MAX_VALUE;
+    }
+    long now = System.nanoTime();
+    if (now - dueNanos >= 0) {
+      dueNanos =
+          now + (step.isDone() && takeStep(store, log, appliedIndex) ? PAUSE_NANOS : RETRY_NANOS);
+    }
+    return dueNanos - now;
+  }
+
+  /** Returns false if it has to wait its turn. */
+  private boolean takeStep(DiskStore store, ReplicatedLog log, long appliedIndex) {
+    if (step.join() && --snapshotsLeft == 0) {
+      noteFinished();
+    }
+    step = CompletableFuture.completedFuture(false);
+    long asked = Purges.roundIn(store);
+    round = round < 0 && asked != 0 ? finished() : round;
+    if (snapshotsLeft > 0 && appliedIndex != lookedAtIndex) {
+      log.endFiles();
+      step = log.snapshot();
+    } else if (snapshotsLeft == 0 && asked != 0 && asked != round) {
+      if (!hasRoom.getAsBoolean() || !REWRITING.tryAcquire()) {
+        return false;
+      }
+      round = asked;
+      snapshotsLeft = SNAPSHOTS;
+      var rewriting = new CompletableFuture<Boolean>();
+      step = rewriting;
+      var _ = rewriting.thenRun(REWRITING::release);
+      log.endFiles();
+      // A failure stops the replica, which then begins again.
+      var _ = store.purge().whenComplete((_, _) -> rewriting.complete(false));
+    }
+    lookedAtIndex = appliedIndex;
+    return true;
+  }
+
+  private void noteFinished() {
+    try {
+      Durable.replace(file, Long.toString(round).getBytes(StandardCharsets.US_ASCII));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private long finished() {
+    try {
+      return Long.parseLong(Files.readString(file));
+    } catch (IOException | NumberFormatException _) {
+      return 0;
+    }
+  }
+
+  /** A peer's files replace the store's, and that peer may not have purged them yet. */
+  void startOver() {
+    close();
+    step = CompletableFuture.completedFuture(false);
+    round = 0;
+    snapshotsLeft = 0;
+    var _ = file.toFile().delete();
+  }
+
+  /** Any thread may. */
+  @Override
+  public void close() {
+    step.complete(false);
+  }
+}
