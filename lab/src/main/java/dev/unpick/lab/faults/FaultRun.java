@@ -40,7 +40,6 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToLongFunction;
@@ -148,6 +147,12 @@ final class FaultRun implements AutoCloseable {
     awaitNodes();
   }
 
+  /** The file {@code rebooted} says that an upgrade has cost every replica its mark. */
+  private boolean hasBlackedOut(int partition) {
+    return Files.exists(bed.folder().resolve("rebooted"))
+        || (machines != null && machines.blackedOut().contains(partition));
+  }
+
   /** Only the earlier release's own commands can give it orders, or read its repairs and status. */
   private void awaitUpgrade() {
     terminal.say("The load runs. Stop every node, and start this release's after the next step.");
@@ -239,8 +244,7 @@ final class FaultRun implements AutoCloseable {
     commander.audit(repairs);
     reportRepairs(repairs);
     figures.put("drained_s", board.longestSeconds());
-    OutsideDecisions.judge(
-        bed.inspector(), machines == null ? Set.of() : machines.blackedOut(), logbook);
+    OutsideDecisions.judge(bed.inspector(), this::hasBlackedOut, logbook);
     Costs.judge(bed.inspector(), repairs, logbook);
     WaitingEffects.of(bed.inspector(), repairs)
         .needless()
