@@ -23,14 +23,19 @@ final class Lookups {
   }
 
   Node root(IndexRun run, long key) {
-    Node root = caches.roots.get(run.id, key);
+    Node root = caches.shortRoots.get(run.id, key);
+    root = root != null ? root : caches.roots.get(run.id, key);
     if (root == null) {
       RunReader reader = reader(run);
       root = reader.find(key);
       if (reader.isCold()) {
         coldReads.note();
       }
-      caches.roots.put(run.id, key, root);
+      if (ShortRoots.fits(root)) {
+        caches.shortRoots.put(run.id, key, root);
+      } else {
+        caches.roots.put(run.id, key, root);
+      }
     }
     return root;
   }

@@ -5,7 +5,7 @@ package dev.unpick.storage.history;
  * read the same stretch of history at about the same time, whichever worker each one gets.
  */
 final class ReadCaches {
-  private static final int BYTES_PER_ROOT = 192;
+  private static final int BYTES_PER_ROOT = 384;
   private static final int BYTES_PER_NODE = 1200;
   private static final int BYTES_PER_GAP = 72;
   private static final int MOST_BLOCKS = 4096;
@@ -13,7 +13,9 @@ final class ReadCaches {
   /** Of the roots, gaps and nodes. The blocks may take half as much again. */
   final long bytes;
 
-  /** By run and key. Most have an entry or two. */
+  final ShortRoots shortRoots;
+
+  /** The others, by run and key. */
   final ReadCache<Node> roots;
 
   /** By file and pointer. Most are full. */
@@ -26,7 +28,8 @@ final class ReadCaches {
 
   ReadCaches(long bytes) {
     this.bytes = bytes;
-    roots = new ReadCache<>((int) (bytes / 2 / BYTES_PER_ROOT) + 1);
+    shortRoots = new ShortRoots(bytes / 4);
+    roots = new ReadCache<>((int) (bytes / 4 / BYTES_PER_ROOT) + 1);
     gaps = new ReadCache<>((int) (bytes / 4 / BYTES_PER_GAP) + 1);
     nodes = new ReadCache<>((int) (bytes / 4 / BYTES_PER_NODE) + 1);
     blocks = new ReadCache<>(Math.clamp(bytes / 2 / HistoryBuffer.BLOCK_BYTES, 1, MOST_BLOCKS));

@@ -154,6 +154,9 @@ final class Drafter {
         if (spill != null && (!first || left.isEmpty())) {
           draft.letGo();
         }
+        if (left.isEmpty()) {
+          lease.shed();
+        }
         outcomes.add(
             new Outcome(
                 segment, spill, bench.findings().size(), made, left.isEmpty() ? Map.of() : left));

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A key's draft, on its way to a job. */
 final class Lease {
+  /** A smaller draft is built again sooner than it is kept. */
+  private static final int LEAST_CACHED = 24;
+
   final OpenKey key;
   final Publication.Progress progress;
 
@@ -19,7 +22,9 @@ final class Lease {
   private final @Nullable List<ScanIndex.Replaced> replaced;
   private final int pageSteps;
   private final boolean settled;
+  private final boolean hasMoreVisits;
   @Nullable KeyDraft draft;
+  private int shedSize;
 
   /** Whether the draft holds a search that was paused, or anything else that would be missed. */
   boolean pinned;
@@ -35,6 +40,7 @@ final class Lease {
     this.replaced = replaced;
     this.pageSteps = pageSteps;
     this.mostBytes = mostBytes;
+    hasMoreVisits = key.queue != null;
     progress = key.progress;
     draft = key.draft;
     segments = draft != null || key.status == null ? List.of() : key.allSegments();
@@ -51,5 +57,21 @@ final class Lease {
     }
     draft.catchUp(replaced);
     return draft;
+  }
+
+  /** The job has no visit left. It lets go of a cheap draft, which a collection might copy. */
+  void shed() {
+    if (draft != null && !(pinned || hasMoreVisits || draft.isSpilled() || isDear())) {
+      shedSize = draft.size();
+      draft = null;
+    }
+  }
+
+  int size() {
+    return draft == null ? shedSize : draft.size();
+  }
+
+  boolean isDear() {
+    return draft != null && (draft.size() >= LEAST_CACHED || draft.hasScannedOver(LEAST_CACHED));
   }
 }

@@ -43,9 +43,7 @@ final class OpenKeys {
 
   private static final int HEAVY_BYTES_IF_SHORT = 16 << 10;
 
-  /** A smaller draft is built again sooner than it is kept, and a larger one is never dropped. */
-  private static final int LEAST_CACHED = 24;
-
+  /** A larger draft is never dropped. */
   private static final int MOST_DROPPED = 2048;
   private static final int MAX_REPLACED = 4096;
   private static final int SMALL_SEGMENT_BYTES = 2048;
@@ -333,11 +331,8 @@ final class OpenKeys {
   void takeBack(Lease lease) {
     OpenKey key = lease.key;
     key.busy = false;
-    key.draftSize = lease.draft == null ? 0 : lease.draft.size();
-    boolean dear =
-        key.draftSize >= LEAST_CACHED
-            || (lease.draft != null && lease.draft.hasScannedOver(LEAST_CACHED));
-    boolean wanted = key.queue != null || (key.status != null && dear);
+    key.draftSize = lease.size();
+    boolean wanted = key.queue != null || (key.status != null && lease.isDear());
     key.draft = wanted && key.switchedIn <= staging.committedBatch() ? lease.draft : null;
     key.draftBytes = key.draft == null ? 0 : key.draft.bytes();
     if (key.draft != null && !lease.pinned && key.draftSize <= MOST_DROPPED && !hasLongScans(key)) {

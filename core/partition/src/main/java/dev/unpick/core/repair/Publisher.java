@@ -350,6 +350,7 @@ final class Publisher {
           entries.addAll(step.entries());
           cost += step.cost();
         }
+        leases.get(index).shed();
         if (cost >= 2 * items || index == leases.size() - 1) {
           entries.sort(Comparator.comparing(Publication.Published::position));
           slices.add(new Slice(index + 1, entries));

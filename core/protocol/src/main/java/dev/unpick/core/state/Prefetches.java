@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets a leader's tables load what a job has {@link Prefetched}, where that is still right. */
 public final class Prefetches {
-  private static final int MOST_STRIPES = 1 << 16;
-  private static final int MEMORY_PER_STRIPE = 2048;
+  private static final int MOST_STRIPES = 1 << 18;
+  private static final int MEMORY_PER_STRIPE = 512;
 
   private final Staging staging;
 
