@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
@@ -69,6 +70,21 @@ final class CitedAnswerTest {
     assertThat(Teashop.text(only(DecisionFilter.OPEN).reads())).containsExactly(expected);
     assertThat(inspector.decisionGroups(DecisionFilter.OPEN).getFirst().example())
         .isEqualTo(only(DecisionFilter.OPEN));
+  }
+
+  /** Its partition has only checked a receipt for a row, and so hears of none of its answers. */
+  @Test
+  void aRepairedAnswerIsStaleInItsOwnPartitionToo() {
+    test.as("owner").insert(sign, "door", Map.of("word", "open"));
+    Actor owner = test.as("owner");
+    owner.read(word, "door");
+    owner.insert(sign, "gate", Map.of("word", "open"));
+    test.as("bot").set(word, "door", "shut");
+    Receipt answer = requireNonNull(test.as("ann").call(ask, new Ask("door")).receipt());
+    test.revoke("bot");
+
+    assertThatThrownBy(() -> test.as("ann").cite(answer).set(word, "gate", "shut"))
+        .hasMessageContaining("Read again");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.unpick.core.live;
 
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.partition.Coverage;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.model.Cells;
@@ -399,7 +400,11 @@ public final class Lookups {
     parts.clock().advance(fetched.clock());
     repairs.hear(fetched.suspicions());
     if (pending.address.isCheck()) {
-      parts.coverage().registered(pending.address.partition, pending.address.row, fetched.clock());
+      int source = pending.address.partition;
+      parts.coverage().registered(source, pending.address.row, fetched.clock());
+      if (Coverage.includesAnswers(source, parts.id())) {
+        parts.coverage().registered(source, RowRef.answerOf(Position.START), fetched.clock());
+      }
     }
     ended(pending.address);
     for (Reader reader : pending.readers) {

@@ -3,6 +3,7 @@ package dev.unpick.core.live;
 import dev.unpick.core.exec.Edits;
 import dev.unpick.core.exec.KeyReader;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.partition.Coverage;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Backlog;
@@ -147,8 +148,9 @@ public final class Reading {
       parts.readers().add(row, fetch.watched(), reader);
     } else {
       parts.readers().addToTable(row.table(), reader);
-      // Later reads of that table may come to it in a bundle.
-      parts.readers().addToTable(RowRef.ANSWERS, reader);
+      if (Coverage.includesAnswers(parts.id(), reader)) {
+        parts.readers().addToTable(RowRef.ANSWERS, reader);
+      }
     }
     Position point = Position.after(fetch.readClock() == 0 ? clock : fetch.readClock());
     Cells values;

@@ -91,13 +91,20 @@ public final class Coverage {
 
   /**
    * The source has checked a receipt at a time on its clock, and owes notices from then on, of that
-   * table and of its answers.
+   * table.
    */
   public void registered(int source, RowRef row, long sourceClock) {
-    for (RowRef each : List.of(row, RowRef.answerOf(Position.START))) {
-      since.computeIfAbsent(
-          table(source, each), table -> Math.max(sourceClock, floors.getOrDefault(table, 0L)));
-    }
+    since.computeIfAbsent(
+        table(source, row), table -> Math.max(sourceClock, floors.getOrDefault(table, 0L)));
+  }
+
+  /**
+   * Whether a check also registers for the source's answers. Later reads may come in a bundle,
+   * while the source is down. A partition can always ask itself, so it hears of its own answers
+   * only once it has cited one.
+   */
+  public static boolean includesAnswers(int source, int reader) {
+    return source != reader;
   }
 
   public void heard(int source, long tenure, List<Stamp> earlier) {

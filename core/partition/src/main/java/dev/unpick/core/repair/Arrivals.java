@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * concern, so that the partition's thread has only to look at what is not committed yet.
  */
 final class Arrivals {
-  private static final int JOB_BYTES = 16 << 10;
+  private static final int JOB_BYTES_PER_SLICE_STEP = 512;
 
   /** With one at a time, a partition would take only a job's worth in each round trip. */
   private static final int MOST_JOBS = 4;
@@ -90,11 +90,12 @@ final class Arrivals {
   }
 
   Jobs.@Nullable Job next(long through, long now) {
-    if (isBusy() && (underway.size() == MOST_JOBS || links.arrivedBytes() < JOB_BYTES)) {
+    int most = JOB_BYTES_PER_SLICE_STEP * parts.settings().sliceSteps();
+    if (isBusy() && (underway.size() == MOST_JOBS || links.arrivedBytes() < most)) {
       return null;
     }
     var packets = new ArrayList<Links.Arrival>();
-    for (int bytes = 0; bytes < JOB_BYTES; ) {
+    for (int bytes = 0; bytes < most; ) {
       links.loopBack(parts.id(), now);
       if (!links.hasArrivals()) {
         break;

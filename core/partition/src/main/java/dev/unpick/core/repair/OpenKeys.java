@@ -45,6 +45,7 @@ final class OpenKeys {
 
   /** A larger draft is never dropped. */
   private static final int MOST_DROPPED = 2048;
+
   private static final int MAX_REPLACED = 4096;
   private static final int SMALL_SEGMENT_BYTES = 2048;
   private static final int KEY_BYTES = 400;

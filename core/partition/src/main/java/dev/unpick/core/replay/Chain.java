@@ -13,6 +13,7 @@ import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -175,7 +176,7 @@ final class Chain {
    * Tells a search how a counter's final draft differs from history. It keeps no page that it
    * reads.
    */
-  MovedCounter tell(FixSearch search, StoreReader store, long clock) {
+  MovedCounter tell(FixSearch search, LongFunction<byte[]> spilled, long clock) {
     long total = shiftBefore(Position.END);
     int told = tell(search, unpaged());
     for (Page page : pages) {
@@ -185,21 +186,23 @@ final class Chain {
         search.wrong(page.first, oneWay ? total : -1);
         break;
       }
-      told +=
-          tell(
-              search, page.steps != null ? page.steps : decode(draft.readPage(page.number, store)));
+      told += tell(search, page.steps != null ? page.steps : decode(spilled.apply(page.number)));
     }
     StepList steps = lastSteps();
     Position last = steps.size() == 0 ? onlyAt : steps.position(steps.size() - 1);
     return search.result(total, Step.differs(before(Position.END)) ? Position.END : last, clock);
   }
 
+  byte[] readPage(long number, StoreReader store) {
+    return draft.readPage(number, store);
+  }
+
   /** A counter's final draft, as live actions' notes must be corrected by it. It keeps no page. */
-  CounterShift shift(int cell, HistoryView history, StoreReader store) {
+  CounterShift shift(int cell, HistoryView history, LongFunction<byte[]> spilled) {
     var shift = new CounterShift(cell, SHIFT_PAGES * draft.pageSteps);
     Sum sum = addTo(shift, unpaged(), new Sum(0, false), history);
     for (Page page : pages) {
-      StepList steps = page.steps != null ? page.steps : decode(draft.readPage(page.number, store));
+      StepList steps = page.steps != null ? page.steps : decode(spilled.apply(page.number));
       sum = addTo(shift, steps, sum, history);
     }
     return shift;

@@ -10,6 +10,8 @@ import dev.unpick.model.Position;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.StoreReader;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,8 @@ record CounterMoves(
     HistoryView history,
     StoreReader store,
     Function<Position, @Nullable Revised> repaired) {
-  MovedCounter of(DraftRow row, int cell, CounterMarks.Mark mark) {
+  /** It adds the few spilled pages that it reads to a map, by number. */
+  MovedCounter of(DraftRow row, int cell, CounterMarks.Mark mark, Map<Long, byte[]> pages) {
     String field = setting.schema().fieldName(row.ref.table(), cell);
     var search =
         new FixSearch(
@@ -34,7 +37,11 @@ record CounterMoves(
             cell,
             mark,
             () -> setting.questions().moves(store, field, row.ref.key()));
-    return row.chain(cell).tell(search, store, setting.through());
+    Chain chain = row.chain(cell);
+    return chain.tell(
+        search,
+        number -> pages.computeIfAbsent(number, _ -> chain.readPage(number, store)),
+        setting.through());
   }
 
   /** Reports the counters of some rows as a plan has them now. */
@@ -47,7 +54,8 @@ record CounterMoves(
       for (long rest = row.changed & counters; rest != 0; rest &= rest - 1) {
         view.bench.findings.add(
             new Finding.WouldMove(
-                view.setting.epoch(), moves.of(row, Cells.first(rest), view.counterMark(row.ref))));
+                view.setting.epoch(),
+                moves.of(row, Cells.first(rest), view.counterMark(row.ref), new HashMap<>())));
       }
     }
   }

@@ -17,6 +17,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -120,10 +121,17 @@ public final class FinalRows {
                       : Objects.requireNonNull(row.chain(cell).before(Position.END))
                           .valueIn(history, setting.epoch()));
       for (long rest = counters; rest != 0; rest &= rest - 1) {
+        int cell = Cells.first(rest);
+        Chain chain = row.chain(cell);
+        var read = new HashMap<Long, byte[]>();
         moved.add(
             new CounterMoves(setting, history, store, repaired)
-                .of(row, Cells.first(rest), Objects.requireNonNull(mark)));
-        shifts.add(row.chain(Cells.first(rest)).shift(Cells.first(rest), history, store));
+                .of(row, cell, Objects.requireNonNull(mark), read));
+        shifts.add(
+            chain.shift(
+                cell,
+                history,
+                page -> read.containsKey(page) ? read.get(page) : chain.readPage(page, store)));
       }
     }
 

@@ -77,7 +77,6 @@ public final class KeyDraft {
   /** How many entries have been put before that since they were counted. */
   private int uncounted;
 
-  private boolean counters;
   private @Nullable List<DraftRow> sorted;
 
   /**
@@ -139,7 +138,6 @@ public final class KeyDraft {
     spill = base;
     first = status.first();
     last = status.last();
-    counters = status.counters();
   }
 
   /** Each thread that takes it over brings its own way to the store. */
@@ -422,7 +420,6 @@ public final class KeyDraft {
     row.dirty = true;
     row.chain(of.cell()).put(position, step);
     weight += BYTES_PER_ITEM + of.row().key().length() + of.value().chars();
-    counters |= of.kind() == Step.Kind.ADD || of.kind() == Step.Kind.RESET;
     noteExistence(of.row(), Cells.bit(of.cell()));
   }
 
@@ -440,12 +437,12 @@ public final class KeyDraft {
   Segment.Status status(Position stagedThrough, int stageEntries) {
     if (spill != null && stageAt.equals(Position.END) && 2 * uncounted < stageEntries) {
       // Staging may begin half a job late, which is cheaper than reading the spill in each job.
-      return new Segment.Status(first, last, stageAt, counters);
+      return new Segment.Status(first, last, stageAt);
     }
     return stagedThrough.isBefore(stageAt)
             && !stageAt.equals(Position.END)
             && uncounted < stageEntries
-        ? new Segment.Status(first, last, stageAt, counters)
+        ? new Segment.Status(first, last, stageAt)
         : recount(stagedThrough, stageEntries);
   }
 
@@ -462,7 +459,7 @@ public final class KeyDraft {
         quota.spend(next.bytes);
       }
     }
-    return new Segment.Status(first, last, stageAt, counters);
+    return new Segment.Status(first, last, stageAt);
   }
 
   /** Whether it still has all of its last spill, and so can go on before that is committed. */

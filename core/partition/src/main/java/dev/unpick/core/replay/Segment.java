@@ -26,9 +26,8 @@ public record Segment(
    * @param first nothing before this differs
    * @param last the key can switch once the frontier has passed this
    * @param stageAt once it has passed this, there is a job's worth of final entries; or the end
-   * @param counters whether the draft changes any
    */
-  public record Status(Position first, Position last, Position stageAt, boolean counters) {}
+  public record Status(Position first, Position last, Position stageAt) {}
 
   /**
    * How a row's draft differs from history.
@@ -46,7 +45,7 @@ public record Segment(
         .number(status.last.issuer())
         .text(status.last.suffix())
         .optional(status.stageAt.equals(Position.END) ? null : status.stageAt, Encoder::position)
-        .flag(status.counters)
+        .flag(false)
         .list(rows, (o, mark) -> o.row(mark.row).mask(mark.wrong).mask(mark.changed))
         .append(entries);
     return new Segment(key, status, rows, null, out.toBytes());
@@ -87,15 +86,13 @@ public record Segment(
   private static Segment read(byte[] bytes, Decoder in) {
     String key = in.text();
     Position first = in.position();
-    return new Segment(
-        key,
+    var status =
         new Status(
             first,
             new Position(first.clock() + in.signed(), in.count(), in.text()),
-            Objects.requireNonNullElse(in.optional(Decoder::position), Position.END),
-            in.flag()),
-        in.list(i -> new RowMark(i.row(), i.mask(), i.mask())),
-        null,
-        bytes);
+            Objects.requireNonNullElse(in.optional(Decoder::position), Position.END));
+    var _ = in.flag(); // Releases up to 0.6.0 noted counters here.
+    return new Segment(
+        key, status, in.list(i -> new RowMark(i.row(), i.mask(), i.mask())), null, bytes);
   }
 }
