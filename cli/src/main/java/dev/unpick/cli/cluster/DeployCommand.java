@@ -6,6 +6,7 @@ import dev.unpick.cli.access.ReasonOption;
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.NodeList;
 import dev.unpick.node.deploy.Uploader;
+import dev.unpick.node.services.ServiceJar;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
@@ -38,6 +39,7 @@ public final class DeployCommand extends ConnectedCommand {
   protected NodeList run(Terminal terminal, Connection connection)
       throws IOException, InterruptedException {
     NodeList list = Uploader.deploy(cluster(), connection.operator(), reason.text());
+    ServiceJar.whyRunTwice(ServiceJar.loadAll(cluster().jars())).ifPresent(terminal::warn);
     if (detached) {
       terminal.say("The nodes will restart in turn. See `unpick node list`.");
       return list;

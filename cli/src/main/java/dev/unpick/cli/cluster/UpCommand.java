@@ -6,6 +6,7 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.local.CurrentCluster;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
+import dev.unpick.node.services.ServiceJar;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import dev.unpick.terminal.Words;
@@ -40,7 +41,7 @@ public final class UpCommand extends TerminalCommand {
   protected Started run(Terminal terminal) throws IOException, InterruptedException {
     Cluster cluster = clusterOption.read(file);
     var local = new LocalCluster(cluster);
-    local.checkServices();
+    ServiceJar.whyRunTwice(local.checkServices()).ifPresent(terminal::warn);
     CurrentCluster.remember(cluster.file());
     if (detached) {
       local.start(terminal::progress);

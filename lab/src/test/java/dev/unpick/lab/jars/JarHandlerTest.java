@@ -88,6 +88,19 @@ final class JarHandlerTest {
           sell(shop, 3);
           Service service = shop.cluster().catalog().serviceOrThrow("shop").service();
           assertThat(((Watched) service.handlers().getFirst().body()).mayKeepState()).isFalse();
+          assertThat(ServiceJar.whyRunTwice(List.of(service))).isEmpty();
+        });
+  }
+
+  @Test
+  void ofAnotherAPersonIsToldWhyTheyRunTwice() {
+    inShop(
+        "timed",
+        shop -> {
+          sell(shop, 3);
+          Service service = shop.cluster().catalog().serviceOrThrow("shop").service();
+          assertThat(ServiceJar.whyRunTwice(List.of(service)).orElseThrow())
+              .contains(" uses System.nanoTime");
         });
   }
 

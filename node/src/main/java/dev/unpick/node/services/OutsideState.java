@@ -9,10 +9,13 @@ import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ConstantDescs;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Whether the classes that one jar has loaded so far could give a handler something that changes
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * they still reproduce their records.
  */
 public final class OutsideState {
+  private static final Logger LOG = LoggerFactory.getLogger(OutsideState.class);
+
   /** Calls whose only use is to learn the time or to draw a number. */
   private static final Pattern REFUSED =
       Pattern.compile(
@@ -52,7 +57,9 @@ public final class OutsideState {
               + "|java/util/stream/Collectors\\.(to(Concurrent)?(Map|Set)|groupingBy).*"
               + "|java/(lang/(Object|Enum)\\.hashCode|util/(Objects|Arrays)\\.hash).*");
 
-  private volatile boolean inReach;
+  /** The first sign that the jar could keep state, or null. */
+  private volatile @Nullable String reach;
+
   private volatile boolean byProcess;
 
   /** The provider's, which is the first class that is loaded. */
@@ -64,8 +71,13 @@ public final class OutsideState {
     return byProcess;
   }
 
-  boolean isInReach() {
-    return inReach;
+  @Nullable String reach() {
+    return reach;
+  }
+
+  private void found(String className, String sign) {
+    reach = className.replace('/', '.') + " " + sign;
+    LOG.info("A jar's handlers run twice from now on, since {}", reach);
   }
 
   /**
@@ -79,12 +91,10 @@ public final class OutsideState {
     if (Constants.isLogging(name.replace('/', '.'))) {
       return false;
     }
-    if (!inReach) {
-      inReach =
-          model.methods().stream().anyMatch(OutsideState::changesAStatic)
-              || mentions(model, entry -> entry instanceof MemberRefEntry it && mayVary(it));
+    if (reach == null) {
+      signOfState(model).ifPresent(sign -> found(name, sign));
     }
-    if (!inReach && !byProcess) {
+    if (reach == null && !byProcess) {
       byProcess =
           mentions(
               model,
@@ -98,6 +108,18 @@ public final class OutsideState {
             entry ->
                 entry instanceof ClassEntry it
                     && it.asInternalName().startsWith("dev/unpick/sdk/"));
+  }
+
+  private static Optional<String> signOfState(ClassModel model) {
+    for (PoolEntry entry : model.constantPool()) {
+      if (entry instanceof MemberRefEntry it && mayVary(it)) {
+        return Optional.of("uses " + it.owner().asSymbol().displayName() + "." + it.name());
+      }
+    }
+    return model.methods().stream()
+        .filter(OutsideState::changesAStatic)
+        .findFirst()
+        .map(method -> "sets a static field in " + method.methodName());
   }
 
   private static boolean mentions(ClassModel model, Predicate<PoolEntry> test) {
@@ -129,10 +151,10 @@ public final class OutsideState {
         StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE).getCallerClass();
     if (value != null
         && keeper.getClassLoader() instanceof ServiceClassLoader jar
-        && !jar.outsideState().inReach
+        && jar.outsideState().reach == null
         && !Constants.isLogging(keeper.getName())
         && !new Constants().include(value)) {
-      jar.outsideState().inReach = true;
+      jar.outsideState().found(keeper.getName(), "has a static " + value.getClass().getTypeName());
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.jar.JarFile;
@@ -63,6 +64,24 @@ public final class ServiceJar {
     List<Service> services =
         jars.stream().flatMap(jar -> load(jar.path(), jar.settings()).stream()).toList();
     return Declarations.ofRelease(jars).applyTo(services);
+  }
+
+  /** A warning for a person, if the classes so far make the engine run any handlers twice. */
+  public static Optional<String> whyRunTwice(List<Service> services) {
+    return services.stream()
+        .flatMap(service -> service.handlers().stream())
+        .map(
+            it ->
+                it.body() instanceof Watch<?> body
+                    ? body.whyItMayKeepState(it.endpoint().name())
+                    : null)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(
+            why ->
+                "Handlers will run twice, and four times in a replay, since "
+                    + why
+                    + ". See State outside the context, in docs/reference/sdk.md");
   }
 
   private static String describe(Throwable failure) {

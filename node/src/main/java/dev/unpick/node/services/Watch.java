@@ -59,7 +59,14 @@ final class Watch<I> implements Handler.Body<I>, Watched {
 
   @Override
   public boolean mayKeepState() {
-    return capturesState || jar.isInReach();
+    return capturesState || jar.reach() != null;
+  }
+
+  /** Null unless it may. */
+  @Nullable String whyItMayKeepState(String name) {
+    return jar.reach() == null && capturesState
+        ? name + " holds an object that can change"
+        : jar.reach();
   }
 
   @Override
