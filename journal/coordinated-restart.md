@@ -35,7 +35,20 @@ The check converts and opens hard-linked checkpoints of the node's stores. It do
 
 On the way we found that the machine which converts a store passed only some of its host's words on. The first leader after any upgrade checked no deployments, and activated no jars.
 
-## Measured: the target is not shown
+## Commands that start during the switch
+
+| Option | |
+|---|---|
+| Wait if `upgraded.json` beside the command is under a minute old | Built first. It did nothing for a command on another machine, or for any other restart of all nodes |
+| Keep the port open through `execv`, so that a client can tell a start from a stop | Not built. It covers no crash, and the next build would have to adopt a socket |
+| **Wait 20 s for any cluster that does not answer, unless it is known to be down** | Chosen. It is known only of a cluster on this machine for which no process runs. A certificate that is refused also ends the wait. So a mistyped address costs 20 s |
+
+## Under faults
+
+`lab simulate --upgrades` rests, cancels and switches amid every kind of run. 330 seeds passed, with about three switches each.
+`lab faults --only upgrade,...` switches real nodes to a build that cannot link, and kills one at some stage. Its first run (seed 275723529641503) killed a node in mid-switch, amid a repair and its compensations, and was right.
+
+## Measured
 
 `lab/upgrade/run --switch` has run at 500 writes a second only, on a machine that other work had overloaded about threefold. The builds differed in the link's version and the value format.
 It met an open plan, a repair and a killed coordinator. The oracle found no wrong value, lost write or repeated effect in 230,000 actions.

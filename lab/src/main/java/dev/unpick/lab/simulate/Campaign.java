@@ -26,6 +26,7 @@ final class Campaign {
   private static final int PERCENT_WITH_MISTAKES = 8;
   private static final int PERCENT_WITH_RESTARTS = 10;
   private static final int PERCENT_WITH_ERASURES = 15;
+  private static final int PERCENT_WITH_UPGRADES = 5;
 
   /**
    * A seed that failed.
@@ -60,6 +61,7 @@ final class Campaign {
   private boolean onlyMistakes;
   private boolean onlyRestarts;
   private boolean onlyErasures;
+  private boolean withUpgrades;
   private @Nullable Consumer<String> trace;
   private long finished;
   private long failures;
@@ -136,7 +138,18 @@ final class Campaign {
     return this;
   }
 
+  /** Adds upgrades to every run. */
+  Campaign withUpgrades() {
+    withUpgrades = true;
+    return this;
+  }
+
   List<Set<Feature>> runsOf(long seed) {
+    List<Set<Feature>> runs = drawRuns(seed);
+    return withUpgrades ? runs.stream().map(Feature::withUpgrades).distinct().toList() : runs;
+  }
+
+  private List<Set<Feature>> drawRuns(long seed) {
     if (onlyPayments) {
       return List.of(Set.of(Feature.PAYMENTS));
     }
@@ -198,6 +211,9 @@ final class Campaign {
     if (erasures.percent(PERCENT_WITH_ERASURES)) {
       runs.add(withErasures);
     }
+    if (new Dice(seed, "upgrades").percent(PERCENT_WITH_UPGRADES)) {
+      runs.add(Feature.withUpgrades(runs.getFirst()));
+    }
     return runs;
   }
 
@@ -258,6 +274,7 @@ final class Campaign {
               + (onlyLosses ? " --losses" : "")
               + (onlyErasures ? " --erasures" : "")
               + (onlyPayments ? " --payments" : "")
+              + (withUpgrades ? " --upgrades" : "")
               + (onlyRestarts ? " --restarts" : "")
               + (onlyMistakes ? " --mistakes" : "");
       failed.put(seed, new Failure(seed, checker, detail + "\n  features: " + features, repeat));

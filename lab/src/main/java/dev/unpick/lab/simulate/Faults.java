@@ -22,7 +22,9 @@ final class Faults {
   private final List<Consumer<Group>> menu = new ArrayList<>();
   private final long gapMicros;
   private final int maxSkewMillis;
+  private final @Nullable Upgrades upgrades;
   private boolean stopped;
+  private boolean hasStarted;
   private int count;
   private int unmended;
 
@@ -43,6 +45,10 @@ final class Faults {
     kinds.keySet().retainAll(features);
     menu.addAll(kinds.values());
 
+    upgrades = features.contains(Feature.UPGRADES) ? new Upgrades(dice, cluster, () -> stopped || !hasStarted) : null;
+    if (upgrades != null) {
+      upgrades.poll();
+    }
     if (features.contains(Feature.CLOCK_SKEW)) {
       cluster.groups().forEach(this::skew);
     }
@@ -50,6 +56,7 @@ final class Faults {
 
   void start() {
     stopped = false;
+    hasStarted = true;
     strikeLater();
   }
 
@@ -85,7 +92,7 @@ final class Faults {
 
   /** Whether every outage, cut and stall has ended. */
   boolean areMended() {
-    return unmended == 0;
+    return unmended == 0 && (upgrades == null || !upgrades.isUnderWay());
   }
 
   int count() {

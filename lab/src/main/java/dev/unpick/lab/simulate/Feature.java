@@ -94,7 +94,9 @@ enum Feature {
   /** The run is a {@link PaymentStory}, which draws its own faults. */
   PAYMENTS(0),
   /** Keys are erased amid all the rest. See {@link PrivacyDesk}. */
-  ERASURES(0);
+  ERASURES(0),
+  /** Storms have {@link Upgrades}. */
+  UPGRADES(0);
 
   private final int percent;
 
@@ -210,6 +212,12 @@ enum Feature {
       case 4 -> withOvertaking(more, dice);
       default -> more;
     };
+  }
+
+  static Set<Feature> withUpgrades(Set<Feature> drawn) {
+    Set<Feature> more = EnumSet.of(UPGRADES);
+    more.addAll(drawn);
+    return more;
   }
 
   /** The features of one more run, in which tokens have labels. */

@@ -50,11 +50,15 @@ public final class SimulateCommand extends TerminalCommand {
   @Option(names = "--erasures", description = "Play only runs in which keys are erased.")
   private boolean erasures;
 
+  @Option(names = "--upgrades", description = "Add upgrades to whichever runs are played.")
+  private boolean upgrades;
+
   @Option(names = "--trace", description = "Tell what happens in the runs of one seed.")
   private boolean trace;
 
   private Campaign campaign() {
     var all = new Campaign(firstSeed, seeds, maxFailures);
+    all = upgrades ? all.withUpgrades() : all;
     if (outages) {
       return all.onlyOutages();
     } else if (overtaking) {
