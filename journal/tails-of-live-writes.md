@@ -11,9 +11,13 @@ One pause of 40 ms raised a mean that took some thirty entries to fall again, ea
 | Where | Before | Now |
 |---|---|---|
 | Client | Each partition had its own gap, from its mean round trip, its silence and its last batch's size | All lanes to a node leave together (`Departures`), a third of the node's *quicker* round trips apart. Small flights share one packet. A lane with many unanswered flights skips departures |
-| Leader | The gap grew with the mean delay of commits | With nothing uncommitted, a leader waits only its usual gap. So slow commits space entries for just as long as they last. A node with many replicas a core, and no cores to spare, yields as before |
+| Leader | The gap grew with the mean delay of commits | With nothing uncommitted, or one light entry, a leader waits only its usual gap. So slow commits space entries for just as long as they last. A node with many replicas a core, and no cores to spare, yields as before |
 
 The quicker round trips are slow only if all are, which is what a node that is short of cores looks like. So the fleet's small nodes are still sent few, large batches.
+
+**The target is missed.** On 32 quiet cores, three runs in turns, p99 during the night was 93, 76 and 91 ms, against 131, 149 and 82 at 44460707. Before the repair it was 12 to 15 ms, against 18 to 21.
+That build had other work on repairs too, and lacked the rule for one light entry. Neither rule was timed by itself, and `peak_rate` was not measured.
+So the pacers were not the bound. The median in the repair is 11 to 17 ms, and p99 stays as high for two seconds after it, while reviews and the outbox have the leaders' threads. Pauses of the collector and long turns are what is left.
 
 ## Many partitions
 

@@ -45,7 +45,10 @@ final class Faults {
     kinds.keySet().retainAll(features);
     menu.addAll(kinds.values());
 
-    upgrades = features.contains(Feature.UPGRADES) ? new Upgrades(dice, cluster, () -> stopped || !hasStarted) : null;
+    upgrades =
+        features.contains(Feature.UPGRADES)
+            ? new Upgrades(dice, cluster, () -> stopped || !hasStarted)
+            : null;
     if (upgrades != null) {
       upgrades.poll();
     }

@@ -50,7 +50,9 @@ final class Upgrades {
         save(stored, Upgrade.ordered(++serial, "next", "this").checkedAs("next"));
       }
     } else if (upgrade.stage() == Stage.RESTING) {
-      boolean cancels = dice.percent(3) || !cluster.partitions().stream().allMatch(Group::isUp) && dice.percent(30);
+      boolean cancels =
+          dice.percent(3)
+              || !cluster.partitions().stream().allMatch(Group::isUp) && dice.percent(30);
       save(stored, upgrade.in(cancels ? Stage.CANCELLED : Stage.SWITCHING, List.of()));
     } else if (hasSwitched) {
       save(stored, upgrade.in(Stage.DONE, List.of()));
@@ -63,7 +65,8 @@ final class Upgrades {
   private void save(ClusterTopology stored, Upgrade next) {
     cluster
         .coordinator()
-        .submit(new Command.SaveTopology(stored.withUpgrade(next).next(0), stored.stamp()), _ -> {});
+        .submit(
+            new Command.SaveTopology(stored.withUpgrade(next).next(0), stored.stamp()), _ -> {});
   }
 
   /** One that is down stays so, until whatever has taken it down ends. */

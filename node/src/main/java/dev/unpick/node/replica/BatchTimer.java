@@ -69,8 +69,8 @@ final class BatchTimer {
   }
 
   /**
-   * The same while all its entries have committed. Slow commits then space entries by themselves,
-   * and only for as long as they last, so only a crowded machine yields any more.
+   * The same while few of its entries await their commits. Slow commits then space entries by
+   * themselves, and only for as long as they last, so only a crowded machine yields any more.
    */
   long nanosUntilDueAtRest(long nowNanos, boolean repairing) {
     long due = nanosUntilDue(nowNanos, repairing);

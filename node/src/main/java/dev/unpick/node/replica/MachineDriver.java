@@ -295,7 +295,8 @@ final class MachineDriver {
     if (isDue) {
       return 0;
     }
-    return unsettled.isEmpty()
+    // A second entry also sends both to the spare follower, in case the first has paused.
+    return unsettled.size() < (batchTimer.hasLightEntries() ? 2 : 1)
         ? batchTimer.nanosUntilDueAtRest(nowNanos, slices > 0)
         : batchTimer.nanosUntilDue(nowNanos, slices > 0);
   }
