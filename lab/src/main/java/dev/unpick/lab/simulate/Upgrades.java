@@ -52,7 +52,7 @@ final class Upgrades {
     } else if (upgrade.stage() == Stage.RESTING) {
       boolean cancels =
           dice.percent(3)
-              || !cluster.partitions().stream().allMatch(Group::isUp) && dice.percent(30);
+              || (!cluster.partitions().stream().allMatch(Group::isUp) && dice.percent(30));
       save(stored, upgrade.in(cancels ? Stage.CANCELLED : Stage.SWITCHING, List.of()));
     } else if (hasSwitched) {
       save(stored, upgrade.in(Stage.DONE, List.of()));
