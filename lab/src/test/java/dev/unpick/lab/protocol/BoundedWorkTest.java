@@ -12,8 +12,11 @@ import dev.unpick.lab.protocol.Shelves.Books;
 import dev.unpick.lab.protocol.Shelves.Visit;
 import dev.unpick.lab.simulate.WorkMeter;
 import dev.unpick.lab.simulate.WorkMeter.Work;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.testkit.Conditions;
 import dev.unpick.testkit.TestCluster;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +60,38 @@ final class BoundedWorkTest {
     assertThat(unpick.revised()).hasSize(length + 1);
     Shelves.assertOracleAgrees(unpick);
     return cost;
+  }
+
+  @Test
+  void aQueueThatIsDraftedIsNotWalkedAgainForTheNextScan_thoughMemoryIsShort() {
+    int length = 2500;
+    var meter = new WorkMeter(Shelves.catalog());
+    TestCluster unpick = meter.unpick();
+    unpick
+        .cluster()
+        .setConditions(
+            new Conditions() {
+              @Override
+              public long memory(int group) {
+                return 64 << 10;
+              }
+            });
+    unpick.as("agent").call(STOCK, new Books("q", 0, 1, 1));
+    for (int from = 1; from <= length; from += 100) {
+      unpick.as("ann").call(STOCK, new Books("q", from, 100, 1));
+    }
+    for (int taken = 10; taken < length; taken += 10) {
+      unpick.as("bob").call(Shelves.TAKE, new Visit("q", 10));
+    }
+    RepairView plan = unpick.plan("agent");
+    long before = meter.work().operations();
+
+    unpick.as("bob").call(Shelves.TAKE, new Visit("q", 1));
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(1));
+
+    assertThat(meter.work().operations() - before).isLessThan(length);
+    unpick.apply(plan);
+    Shelves.assertOracleAgrees(unpick);
   }
 
   @Test

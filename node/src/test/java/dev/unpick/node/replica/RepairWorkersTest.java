@@ -3,6 +3,7 @@ package dev.unpick.node.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.partition.Workers;
+import dev.unpick.model.Quota;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -11,6 +12,18 @@ import org.junit.jupiter.api.Test;
 
 final class RepairWorkersTest {
   private static final int THREADS = 4;
+
+  @Test
+  void aJobNeedsNoRoomWhileAllOfItsLeadersFitThatOnesMemory() {
+    try (var pool =
+        new RepairWorkers(2 * THREADS, false, new HeapRoom(1, HeapRoom.USUAL_PATIENCE))) {
+      Workers workers =
+          pool.forMachine(1, pool.newShare(), new MemoryPool(0, 1, 1).open(() -> {}), () -> {});
+
+      assertThat(workers.jobBytes()).isGreaterThan(Quota.PAGE_BYTES);
+      assertThat(workers.jobBytes() * workers.width()).isLessThanOrEqualTo(workers.memory());
+    }
+  }
 
   @Test
   void hotKeysPassTheQueueOnAtMostHalfTheCores() throws InterruptedException {

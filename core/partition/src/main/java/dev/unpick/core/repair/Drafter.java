@@ -138,7 +138,7 @@ final class Drafter {
         TreeMap<Position, Visit> left = each.visits();
         Lease lease = each.lease();
         KeyDraft draft = lease.open(store);
-        draft.settle(safe);
+        draft.scans.settle(safe);
         var replay = new KeyReplay(bench, draft, left);
         boolean fresh = !bench.isSpent();
         int made = replay.run(each.end(), spare + each.entries().size());

@@ -55,7 +55,7 @@ final class Lease {
     if (settled) {
       draft.letGo();
     }
-    draft.catchUp(replaced);
+    draft.scans.catchUp(replaced);
     return draft;
   }
 
@@ -72,6 +72,6 @@ final class Lease {
   }
 
   boolean isDear() {
-    return draft != null && (draft.size() >= LEAST_CACHED || draft.hasScannedOver(LEAST_CACHED));
+    return draft != null && (draft.size() >= LEAST_CACHED || draft.scans.havePassed(LEAST_CACHED));
   }
 }

@@ -24,11 +24,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +40,6 @@ final class OpenKeys {
   static final int HEAVY_BYTES = 2 << 20;
 
   private static final int HEAVY_BYTES_IF_SHORT = 16 << 10;
-
-  /** A larger draft is never dropped. */
-  private static final int MOST_DROPPED = 2048;
 
   private static final int MAX_REPLACED = 4096;
   private static final int SMALL_SEGMENT_BYTES = 2048;
@@ -68,9 +63,7 @@ final class OpenKeys {
   private final ArrayDeque<OpenKey> switched = new ArrayDeque<>();
   private final ArrayDeque<OpenKey> spilled = new ArrayDeque<>();
 
-  /** Those whose drafts may be dropped, least recently used first. */
-  private final SequencedSet<OpenKey> cached = new LinkedHashSet<>();
-
+  private final CachedDrafts cached;
   private final MemoryBudget memoryBudget;
   private final Settings settings;
   private final StoredDrafts stored;
@@ -83,11 +76,6 @@ final class OpenKeys {
   /** The last batch that indexed a draft of a key that has left memory. */
   private long storedIndexedIn;
 
-  private long cachedBytes;
-
-  /** Of the drafts that are too dear to drop. */
-  private long keptBytes;
-
   private int drafted;
 
   /** How a row differs from history, and whose it is. Nothing does if it has switched early. */
@@ -98,6 +86,7 @@ final class OpenKeys {
     this.clock = clock;
     this.settings = settings;
     this.memoryBudget = memoryBudget;
+    cached = new CachedDrafts(memoryBudget);
     stored = new StoredDrafts(staging, space);
     progress =
         staging.table(
@@ -194,20 +183,16 @@ final class OpenKeys {
         && key.weight <= MOST_STORED_BYTES
         && (key.weight <= LIGHT_BYTES || 4 * key.weight >= 5 * key.storedWeight)
         && !key.overdue
-        && !hasLongScans(key)
+        && !CachedDrafts.hasLongScans(key)
         && isIdle(key);
   }
 
-  private static boolean hasLongScans(OpenKey key) {
-    return !key.busy && key.draft != null && key.draft.hasScannedOver(MOST_DROPPED);
-  }
-
   private boolean isShort() {
-    return weight + keptBytes > memoryBudget.openKeys();
+    return weight + cached.keptBytes() > memoryBudget.openKeys();
   }
 
   private boolean isVeryShort() {
-    return weight + keptBytes > memoryBudget.heavyKeys();
+    return weight + cached.keptBytes() > memoryBudget.heavyKeys();
   }
 
   /** Whether a key's segments weigh more than a job of this leader would have left. */
@@ -228,7 +213,7 @@ final class OpenKeys {
   }
 
   private void forget(OpenKey key) {
-    uncache(key);
+    cached.remove(key);
     keys.remove(key.name);
     loseDraft(key);
   }
@@ -309,7 +294,7 @@ final class OpenKeys {
   /** Hands a key to a job that sees the actions up to a clock value. */
   Lease lend(OpenKey key, long through) {
     key.busy = true;
-    uncache(key);
+    cached.remove(key);
     List<ScanIndex.Replaced> replaced = List.of();
     if (key.replaced != null) {
       replaced = new ArrayList<>();
@@ -335,18 +320,7 @@ final class OpenKeys {
     key.draftSize = lease.size();
     boolean wanted = key.queue != null || (key.status != null && lease.isDear());
     key.draft = wanted && key.switchedIn <= staging.committedBatch() ? lease.draft : null;
-    key.draftBytes = key.draft == null ? 0 : key.draft.bytes();
-    if (key.draft != null && !lease.pinned && key.draftSize <= MOST_DROPPED && !hasLongScans(key)) {
-      cached.add(key);
-      cachedBytes += key.draftBytes;
-    } else {
-      keptBytes += key.draftBytes;
-    }
-    while (cachedBytes > memoryBudget.cachedDrafts()) {
-      OpenKey coldest = cached.getFirst();
-      uncache(coldest);
-      coldest.draft = null;
-    }
+    cached.add(key, lease.pinned);
     closeIfIdle(key);
   }
 
@@ -354,18 +328,9 @@ final class OpenKeys {
   void dropCache(String name) {
     OpenKey key = keys.get(name);
     if (key != null) {
-      uncache(key);
+      cached.remove(key);
       key.draft = null;
     }
-  }
-
-  private void uncache(OpenKey key) {
-    if (key.draft != null && cached.remove(key)) {
-      cachedBytes -= key.draftBytes;
-    } else {
-      keptBytes -= key.draftBytes;
-    }
-    key.draftBytes = 0;
   }
 
   /** A job has spilled all of a key's draft. */
@@ -491,7 +456,7 @@ final class OpenKeys {
 
   private void closeIfIdle(OpenKey key) {
     if (!key.busy && key.queue == null && key.status == null && isSettled(key)) {
-      uncache(key);
+      cached.remove(key);
       keys.remove(key.name, key);
     }
   }

@@ -51,7 +51,7 @@ final class RunAheadWindow {
   /** With this many repeats, each message undoes all but a few visits, so a few are enough. */
   private static final int FUTILE = 85;
 
-  private static final int FEW = 8;
+  private static final int FEW = 4;
 
   private final int slice;
   private final int narrowest;

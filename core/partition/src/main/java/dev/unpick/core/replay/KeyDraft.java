@@ -60,8 +60,7 @@ public final class KeyDraft {
 
   private Map<RowRef, DraftRow> rows = new LinkedHashMap<>(4);
 
-  /** By table. */
-  private final Map<Integer, ScanIndex> scans = new HashMap<>(0);
+  public final DraftScans scans = new DraftScans();
 
   private StoreReader store;
   private @Nullable Spill spill;
@@ -147,11 +146,10 @@ public final class KeyDraft {
 
   /** How many things it holds, each of a few hundred bytes. */
   public int size() {
-    int indexed = scans.isEmpty() ? 0 : scans.values().stream().mapToInt(ScanIndex::size).sum();
     return entries.size()
         + rows.size()
         + past.size()
-        + indexed
+        + scans.size()
         + (spilledRows == null ? 0 : spilledRows.bytes() / BYTES_PER_ITEM);
   }
 
@@ -269,21 +267,11 @@ public final class KeyDraft {
             DraftRow.ORDER);
   }
 
-  /** Whether its scans have passed more keys than this, which a new draft's would pass again. */
-  public boolean hasScannedOver(int keys) {
-    return !scans.isEmpty() && scans.values().stream().anyMatch(it -> it.lookCount() > keys);
-  }
-
-  /** No visit is expected before a position any more. */
-  public void settle(Position position) {
-    scans.values().forEach(index -> index.settle(position));
-  }
-
   ScanIndex scans(int table, Position position) {
-    scans.computeIfPresent(table, (_, index) -> index.serves(position) ? index : null);
-    return scans.computeIfAbsent(
+    return scans.of(
         table,
-        _ ->
+        position,
+        () ->
             new ScanIndex(
                 table,
                 changedRows()
@@ -310,20 +298,6 @@ public final class KeyDraft {
     }
     return new Rows.Candidates(
         keys, page.live(), quota.isSpent() ? keys.getLast() + "\0" : page.until());
-  }
-
-  /** Live actions have inserted or deleted rows since the last job. Null if they are not known. */
-  public void catchUp(@Nullable List<ScanIndex.Replaced> replaced) {
-    if (replaced == null) {
-      scans.clear();
-      return;
-    }
-    for (ScanIndex.Replaced each : replaced) {
-      ScanIndex index = scans.get(each.row().table());
-      if (index != null) {
-        index.changesAt(each.position(), each.row().key());
-      }
-    }
   }
 
   @Nullable Entry entry(Position position) {
@@ -420,14 +394,7 @@ public final class KeyDraft {
     row.dirty = true;
     row.chain(of.cell()).put(position, step);
     weight += BYTES_PER_ITEM + of.row().key().length() + of.value().chars();
-    noteExistence(of.row(), Cells.bit(of.cell()));
-  }
-
-  private void noteExistence(RowRef row, long cells) {
-    ScanIndex index = Cells.has(cells, 0) && !scans.isEmpty() ? scans.get(row.table()) : null;
-    if (index != null && !Terms.isRange(row)) {
-      index.redrafted(row.key());
-    }
+    scans.redrafted(of.row(), Cells.bit(of.cell()));
   }
 
   /**
@@ -474,14 +441,14 @@ public final class KeyDraft {
     }
     entries = newer;
     newer = null;
-    scans.values().forEach(ScanIndex::spilled);
+    scans.spilled();
     Collection<DraftRow> held = rows.values();
     rows = new LinkedHashMap<>(4);
     for (DraftRow row : held) {
       if (row.dirty) {
         rows.put(row.ref, row);
         row.dropStoredPages();
-        noteExistence(row.ref, row.changed);
+        scans.redrafted(row.ref, row.changed);
       }
     }
   }
