@@ -9,8 +9,31 @@ From the copy that is being checked, that is circular. A wrong cell that nothing
 So they are derived from a second cut, from just before the repair. That is sound only while nothing before the start can have changed between the cuts, which is so while the horizon has moved by less than the
 day that expired actions are kept. Otherwise it uses the same copy, and says `incomplete`.
 
-Starting at the repair's earliest action would make the cost follow the damage's age, and not the retention. It was not built: it would have to trust the index to say where that is, and a request that the
-engine had missed is just what the check is for.
+## Starting late
+
+By extrapolation, replaying thirty days of the brief's history takes eight days, however recent the damage. Starting at the repair's earliest action would have to trust the index, and a request that the engine has missed is just what the check is for.
+The orders need no such trust. So the replay starts at the earliest time that they name (`Reach`), with rows from the backup's cut before the repair (`LateStart`). Each way in which that could prove less has a rule, and a test in `LateStartTest`.
+
+| It could miss | So |
+|---|---|
+| A stray cell or counter | The starting rows are never from the copy that is checked. With no earlier cut, all is replayed |
+| A revision before the start, or one that has gone | All of those must be equal in the two cuts |
+| An action that is exempt, since its caller or a read of its own lies before the start | The start moves back to the earliest of those. A fixed margin of a receipt's lifetime would always have cost that day, and missed a call that had waited longer |
+| An old action about which the revoked principal had decided | Its orders count too, and so do those of every repair since the earlier cut |
+| A new serial number that an old action has | A repair that draws one is replayed whole |
+| A database's transaction whose own clock was far ahead, or a change after a loss | Such a cluster is replayed whole. These two have no test |
+
+A late replay never says `wrong`. If it finds anything, all is replayed, so it adds no false alarm. What it does not check is the past: an error that an earlier repair left in both cuts. The report says so, and `--all-history` checks it.
+With three of those rules taken out, five of the tests failed. Behind 100 and 1,000 older actions it reads the same number of records, where the whole replay reads over 2,000 behind the second.
+
+For one run of 200 seeds the simulator also gave each verification some earlier copies. 199 of them started late, and none of those needed the second replay.
+
+On real nodes it first never started late. A revocation notes each partition's clock value, to cover what slips in behind it, and an idle partition's is old. What counts is the first action after that value.
+
+**What this does not gain.** It has not been timed.
+
+- Both cuts are still copied whole, and now two where one did. So it is tried only if it saves half of the time in history. Fetching only the later slices is next, and a second replay would then have to fetch the rest.
+- `lab bench old` has its history *after* the damage, so it is as slow as before, and misses its target of 1.5 times. Without trust in the index, each later action must be read at least once, since any may have read a wrong value. The study's scan for the closure would only make that pass cheaper.
 
 ## A repair that is half published
 

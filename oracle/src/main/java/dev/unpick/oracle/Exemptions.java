@@ -117,26 +117,38 @@ final class Exemptions {
     if (isUnsettled(subject.partition(), action.key())) {
       return Oracle.Exemption.UNDER_REPAIR;
     }
-    if (action.codeClock() < fromClock || hasExpiredParent(action)) {
-      return Oracle.Exemption.EXPIRED_SOURCE;
+    boolean readsUnsettled =
+        !unfinishedRepairs.isEmpty()
+            && runsOf(subject.recorded())
+                .flatMap(run -> run.reads().remotes().stream())
+                .anyMatch(read -> isUnsettled(read.partition(), read.row().key()));
+    if (readsUnsettled) {
+      return Oracle.Exemption.UNDER_REPAIR;
     }
-    Oracle.Exemption found = of(action.run());
-    for (Revision revision : subject.recorded().revisions()) {
-      found = found == null ? of(revision.run()) : found;
-    }
-    return found;
+    return earliestSource(subject.recorded()) < fromClock ? Oracle.Exemption.EXPIRED_SOURCE : null;
   }
 
-  private Oracle.@Nullable Exemption of(Run run) {
-    for (Reads.Remote read : run.reads().remotes()) {
-      if (isUnsettled(read.partition(), read.row().key())) {
-        return Oracle.Exemption.UNDER_REPAIR;
-      }
-      boolean isAnswer = read.row().table() == RowRef.ANSWERS;
-      if ((isAnswer ? Position.parse(read.row().key()) : read.point()).clock() < fromClock) {
-        return Oracle.Exemption.EXPIRED_SOURCE;
-      }
+  /** The clock value from which a replay must have history to judge an action. */
+  static long earliestSource(Revised entry) {
+    Action action = entry.action();
+    long earliest = action.codeClock();
+    if (action.origin() instanceof Origin.Called call) {
+      earliest = Math.min(earliest, call.parent().clock());
     }
-    return null;
+    earliest = Math.min(earliest, earliestRead(action.run()));
+    for (Revision revision : entry.revisions()) {
+      earliest = Math.min(earliest, earliestRead(revision.run()));
+    }
+    return earliest;
+  }
+
+  private static long earliestRead(Run run) {
+    long earliest = Long.MAX_VALUE;
+    for (Reads.Remote read : run.reads().remotes()) {
+      boolean isAnswer = read.row().table() == RowRef.ANSWERS;
+      earliest =
+          Math.min(earliest, (isAnswer ? Position.parse(read.row().key()) : read.point()).clock());
+    }
+    return earliest;
   }
 }

@@ -16,10 +16,12 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -188,6 +190,19 @@ public final class Oracle {
     fromClock = clock;
     baseline = List.copyOf(source);
     return this;
+  }
+
+  /** The latest start with which no action from a clock value on lacks its caller or its reads. */
+  public long startToJudgeFrom(long clock) {
+    var histories = new Histories(stores, clock);
+    var start = new LongAccumulator(Math::min, clock);
+    IntStream.rangeClosed(1, stores.size())
+        .parallel()
+        .forEach(
+            partition ->
+                histories.forEach(
+                    partition, it -> start.accumulate(Exemptions.earliestSource(it))));
+    return start.get();
   }
 
   /** Allows for repairs that may be partly published, by leaving out what they have reached. */

@@ -116,12 +116,19 @@ record Caveats(
     return String.join(", and ", reasons);
   }
 
-  List<String> trusted() {
+  List<String> trusted(boolean startedLate) {
     var trusted = new ArrayList<>(ALWAYS_TRUSTED);
-    if (copy.firstClock() > 0) {
+    if (startedLate) {
+      trusted.add(
+          "History from before the orders' reach, which the repair has not changed, left the right"
+              + " rows");
+    } else if (copy.firstClock() > 0) {
       trusted.add("Expired history left the right rows");
     }
-    add(trusted, exempt(Oracle.Exemption.EXPIRED_SOURCE), "Actions that rest on expired history");
+    add(
+        trusted,
+        startedLate ? 0 : exempt(Oracle.Exemption.EXPIRED_SOURCE),
+        "Actions that rest on expired history");
     if (copy.catalog().services().stream().anyMatch(it -> Attached.is(it.service()))) {
       trusted.addAll(TRUSTED_OF_DATABASES);
     }

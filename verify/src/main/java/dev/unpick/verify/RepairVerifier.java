@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -22,11 +23,12 @@ public final class RepairVerifier {
   private final ClusterCopy copy;
   private final RepairView repair;
   private final ClusterCopy baseline;
+  private @Nullable ClusterCopy forLateStart;
   private final @Nullable RecordedLosses losses;
   private List<DatabaseCheck> databases = List.of();
 
   /**
-   * @param earlier a copy from before the repair, which is of use once history has expired
+   * @param earlier a copy from before the repair, which lets the replay start late
    * @throws VerifyException if the copy cannot show anything about that repair
    */
   public RepairVerifier(ClusterCopy copy, long repair, @Nullable ClusterCopy earlier) {
@@ -39,6 +41,13 @@ public final class RepairVerifier {
     }
     losses = copy.hasLostHistory() ? new RecordedLosses(copy) : null;
     baseline = earlier != null && canStartFrom(earlier) ? earlier : copy;
+    forLateStart = earlier;
+  }
+
+  /** Replays all that is retained, which also checks what came before the repair. */
+  public RepairVerifier fromTheStart() {
+    forLateStart = null;
+    return this;
   }
 
   /** Takes what attached databases have shown against the same copy. */
@@ -68,17 +77,28 @@ public final class RepairVerifier {
     return losses == null ? oracle : oracle.afterLosing(losses);
   }
 
-  /** Runs that oracle. */
+  /** Runs that oracle. Only a replay of all that is retained can find a repair wrong. */
   public Verification verify(Oracle oracle) {
-    return verify(oracle, Set.of());
+    Verification late = forLateStart == null ? null : verifyLate(oracle, forLateStart);
+    return late != null && late.result() != Verification.Result.WRONG
+        ? late
+        : verify(oracle, copy.firstClock(), baseline, Set.of());
+  }
+
+  private @Nullable Verification verifyLate(Oracle oracle, ClusterCopy earlier) {
+    OptionalLong start = LateStart.find(copy, earlier, repair.id(), oracle);
+    return start.isEmpty() || !copy.missingReleases().isEmpty()
+        ? null
+        : verify(oracle, start.getAsLong(), earlier, Set.of());
   }
 
   /** It leaves out the keys that some repairs have reached, since their orders are lost. */
-  private Verification verify(Oracle oracle, Set<Long> leftOut) {
+  private Verification verify(Oracle oracle, long start, ClusterCopy rows, Set<Long> leftOut) {
     var own = new RevisionScan(copy, repair.id());
     var waiting = new HashSet<Map.Entry<Position, Integer>>();
     Report now =
         oracle
+            .startingAt(start, rows.partitions())
             .withCallsInFlight(
                 (caller, call) -> {
                   if (caller.clock() < repair.createdMicros()) {
@@ -87,7 +107,7 @@ public final class RepairVerifier {
                 })
             .check();
     // Later repairs may have changed what starting rows of the same copy rest on.
-    boolean startIsSure = copy.firstClock() == 0 || !baseline.equals(copy);
+    boolean startIsSure = start == 0 || !rows.equals(copy);
     boolean isWhole =
         losses == null
             || (losses.orphans().isEmpty() && copy.lastLossMicros() < repair.createdMicros());
@@ -111,7 +131,7 @@ public final class RepairVerifier {
     if (!leftOut.containsAll(lost)) {
       var unjudged = new HashSet<>(lost);
       unjudged.addAll(copy.publishing());
-      return verify(oracle.beside(unjudged), lost);
+      return verify(oracle.beside(unjudged), start, rows, lost);
     }
     // No order explains a cell that differs although every action is as the replay has it.
     if (!lost.isEmpty() && !differsOnlyInState(checks)) {
@@ -127,17 +147,15 @@ public final class RepairVerifier {
         isClean && databaseFaults().isEmpty() ? ifClean : Verification.Result.WRONG,
         repair.orders(),
         copy.time().toString(),
-        copy.firstClock() == 0
-            ? null
-            : Instant.EPOCH.plus(copy.firstClock(), ChronoUnit.MICROS).toString(),
-        copy.firstClock() == 0 ? null : baseline.time().toString(),
+        start == 0 ? null : Instant.EPOCH.plus(start, ChronoUnit.MICROS).toString(),
+        start == 0 ? null : rows.time().toString(),
         now.actions(),
         copy.repairs().stream().filter(it -> it.doneMicros() != 0).count(),
         own.actions,
         own.effects,
         withCheckOfDatabases(checks),
         gaps,
-        caveats.trusted(),
+        caveats.trusted(start > copy.firstClock()),
         repair.untraced(),
         Stream.concat(
                 reports.stream().map(Report::examples), Stream.of(own.examples, databaseFaults()))

@@ -32,12 +32,14 @@ import org.jspecify.annotations.Nullable;
  * have written those.
  *
  * @param folder has the cuts, and takes the scratch stores
+ * @param whole whether it may not start late
  */
 record ReplayProcess(
     long repair,
     Path folder,
     CutFiles after,
     @Nullable CutFiles before,
+    boolean whole,
     List<DatabaseCheck> databases) {
   private static final int HEAP_PER_REPLAY_BYTE = 2;
   private static final int MOST_SCRATCH_STORES = 8;
@@ -126,6 +128,9 @@ record ReplayProcess(
                             folder.resolve("scratch-" + number), LocalCut.storeOptions(count))));
     ThreadFactory metered = task -> Fuel.thread("verify", task);
     var verifier = new RepairVerifier(cut.copy(), repair, earlier).withDatabases(databases);
+    if (whole) {
+      verifier.fromTheStart();
+    }
     Oracle oracle =
         verifier
             .oracle()

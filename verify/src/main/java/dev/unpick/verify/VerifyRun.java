@@ -2,6 +2,7 @@ package dev.unpick.verify;
 
 import dev.unpick.backup.Backup;
 import dev.unpick.backup.Cut;
+import dev.unpick.backup.objects.BackupException;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.node.config.Cluster;
@@ -37,6 +38,7 @@ public final class VerifyRun implements AutoCloseable {
   private final Consumer<String> progress;
   private final List<Function<ClusterCopy, DatabaseCheck>> databases = new ArrayList<>();
   private final Thread cleaner;
+  private boolean whole;
 
   public VerifyRun(long repair, Path parent, boolean trustsJars, Consumer<String> progress)
       throws IOException {
@@ -59,9 +61,14 @@ public final class VerifyRun implements AutoCloseable {
     databases.add(comparison);
   }
 
+  /** Has all retained history replayed, however little of it the repair can have changed. */
+  public void replayAll() {
+    whole = true;
+  }
+
   /**
-   * Takes a cut of a running cluster. Its backup, if it has one, is read only once history has
-   * expired.
+   * Takes a cut of a running cluster. Its backup, if it has one, is read only for the rows at a
+   * later start than the first action.
    *
    * @param token an operator's
    * @param keys the files that the jars must not read, whatever their settings name
@@ -77,9 +84,15 @@ public final class VerifyRun implements AutoCloseable {
     CutFiles cut = new LiveCut(cluster, client, token, reason, folder.resolve("after")).take();
     CutFiles before = null;
     try (LocalCut open = LocalCut.withoutCode(cut)) {
-      if (cluster.backup() != null && open.copy().firstClock() != 0) {
+      if (cluster.backup() != null && wantsEarlier(open.copy())) {
         try (Backup backup = Backup.open(cluster.backup().url())) {
           before = before(open, backup, UnpickClient.await(operator.backup()).incarnation());
+        } catch (BackupException e) {
+          if (open.copy().firstClock() != 0) {
+            throw e;
+          }
+          progress.accept(
+              "The backup cannot be read, so all history is replayed: " + e.getMessage());
         }
       }
     }
@@ -137,10 +150,14 @@ public final class VerifyRun implements AutoCloseable {
     CutFiles cut = CutFiles.restore(chosen, folder.resolve("after"));
     CutFiles before;
     try (LocalCut open = LocalCut.withoutCode(cut)) {
-      before = open.copy().firstClock() == 0 ? null : before(open, backup, chosen.incarnation());
+      before = wantsEarlier(open.copy()) ? before(open, backup, chosen.incarnation()) : null;
     }
     // Its settings are the audited party's, and may name any file.
     return judge(cut, before, List.of(), "the backup's incarnation " + chosen.incarnation());
+  }
+
+  private boolean wantsEarlier(ClusterCopy copy) {
+    return copy.firstClock() != 0 || (!whole && LateStart.mayPay(copy, repair));
   }
 
   private @Nullable CutFiles before(LocalCut cut, Backup backup, String incarnation) {
@@ -148,8 +165,7 @@ public final class VerifyRun implements AutoCloseable {
     if (before.isEmpty()) {
       return null;
     }
-    progress.accept(
-        "Restoring " + before.get().time() + ", for the rows that expired history left");
+    progress.accept("Restoring " + before.get().time() + ", for the rows from before the repair");
     return CutFiles.restore(before.get(), folder.resolve("before"));
   }
 
@@ -167,7 +183,7 @@ public final class VerifyRun implements AutoCloseable {
     return new Outcome(
         LayoutRecord.readFrom(cut.files()).cluster(),
         source,
-        new ReplayProcess(repair, folder, cut, before, checked)
+        new ReplayProcess(repair, folder, cut, before, whole, checked)
             .run(new ConfinedJvm(trustsJars, readable), progress));
   }
 

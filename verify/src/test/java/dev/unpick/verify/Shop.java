@@ -96,14 +96,19 @@ final class Shop {
     return copy(LIST, _ -> List.of());
   }
 
-  /** With some more puts in one partition. */
-  ClusterCopy copy(int partition, Function<Store, List<Batch.Put>> spoiler) {
+  static List<Store> storesOf(TestCluster unpick) {
     var stores = new ArrayList<Store>();
     for (var group : unpick.cluster().groups()) {
       var store = new MemoryStore();
       group.log().forEach(store::apply);
       stores.add(store);
     }
+    return stores;
+  }
+
+  /** With some more puts in one partition. */
+  ClusterCopy copy(int partition, Function<Store, List<Batch.Put>> spoiler) {
+    List<Store> stores = storesOf(unpick);
     Store spoiled = stores.get(partition);
     spoiled.apply(
         new Batch(

@@ -20,7 +20,7 @@ final class VerificationText {
     found.checks().forEach(check -> checks.add(check.claim(), check.errors()));
     return """
     Repair %d of %s %s, as of %s.
-    Replayed %s under %s, from %s.
+    Replayed %s%s under %s, from %s.
     Its actions: %s. Its outside effects: %s.
 
     %s\
@@ -35,6 +35,7 @@ final class VerificationText {
                 },
                 found.asOf(),
                 Words.count(found.replayedActions(), "action"),
+                found.historyFrom() == null ? "" : " since " + found.historyFrom(),
                 Words.count(found.replayedRepairs(), "repair"),
                 report.source(),
                 counts(found.actions()),

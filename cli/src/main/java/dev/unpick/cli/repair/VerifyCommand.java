@@ -106,6 +106,13 @@ public final class VerifyCommand extends ConnectedCommand {
               + " needs this.")
   private boolean unconfined;
 
+  @Option(
+      names = "--all-history",
+      description =
+          "Replay all history, also from before the times that the orders name. That checks earlier"
+              + " repairs too.")
+  private boolean allHistory;
+
   record Result(String file, SignedReport report) implements TerminalCommand.Judged {
     @Override
     public int exitCode() {
@@ -183,6 +190,9 @@ public final class VerifyCommand extends ConnectedCommand {
   private VerifyRun.Outcome outcome(long id, Terminal terminal, @Nullable Connection connection)
       throws IOException {
     try (var run = new VerifyRun(id, folder, unconfined, terminal::progress)) {
+      if (allHistory) {
+        run.replayAll();
+      }
       for (String url : databases) {
         DatabaseOption.run(url, _ -> true); // A wrong URL must not wait for the copy.
         run.addDatabase(copy -> DatabaseOption.run(url, sql -> DatabaseCheck.of(copy, sql)));
