@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest report of each partition. One that is idle or at rest under a seal is a promise, and
- * is stored, so that it counts while its partition is down.
+ * is stored, so that it counts while its partition is down. So is the last of one that falls silent,
+ * or the next leader would have no frontier until that is back.
  */
 final class Reports {
   static final long SILENT_MICROS = 600_000;
@@ -48,6 +49,10 @@ final class Reports {
   private final List<Line> lines = new ArrayList<>();
 
   private final Set<Integer> unsaved = new TreeSet<>();
+
+  /** Those whose latest report is of work in hand, and would be missed if they stayed down. */
+  private final Set<Integer> working = new TreeSet<>();
+
   private List<Integer> partitions = List.of();
   private @Nullable Long furthestClock;
   private int lastSpeaker;
@@ -235,6 +240,10 @@ final class Reports {
       if (report.drafts().stream().anyMatch(Report.Progress::isPromise)) {
         unsaved.add(partition);
       }
+      var _ =
+          report.drafts().stream().anyMatch(it -> it.applying() && !it.isPromise())
+              ? working.add(partition)
+              : working.remove(partition);
     }
   }
 
@@ -284,6 +293,10 @@ final class Reports {
         }
       }
       unsaved.clear();
+      for (int partition : working.stream().filter(it -> isSilent(it, now)).toList()) {
+        working.remove(partition);
+        stored.put(partition, Objects.requireNonNull(of(partition)).withoutClaims());
+      }
     }
   }
 
