@@ -72,6 +72,19 @@ Now each absence counts when it ends, and those that end together count once. Th
 
 The price: if three other partitions fail over in the first seconds of a real outage, writes that read wrong values wait for up to twice the longest of those failovers. `OutagesHoldUpLittle` is unchanged. One of 150 seeds of `--outages` failed it, and does so without this change too (212198097530).
 
+### A frontier that outlasts the coordinator's leader
+
+The rig then showed seals at either 6 s or 14. A new leader of the coordinator had no report of a service that was down, and so no frontier until that was back. Eight seeds, with restarts of 4 to 5 s that overlap by 1.2 s, failovers of 0.6 to 1.8 s, and jobs twice as slow. Each row adds to the one above.
+
+| | First seal, s | Repair, s |
+|---|---|---|
+| Counting each absence | 10.5 | 16.9 (10.4 to 22.9) |
+| A silent partition's last report is stored | 9.1 | 15.5 (10.4 to 18.9) |
+| Once an absence has ended, and until the frontier has passed the approval, all reports are stored every 0.3 s, and senders forget only what a stored report has received | 7.2 | 14.5 (10.5 to 18.9) |
+| An absence that holds nothing up keeps the row going. It used to count as calm, which lifted the seal | 7.1 | 13.8 (10.5 to 18.1) |
+
+Reports of any age give a safe frontier, so storing one adds no case. Storing all of them always was not built: it costs every large repair, for a failover that is rare.
+
 ## The long refusals
 
 They were not the seal's. An idle partition refuses whatever reads another's wrong cell, so the source wakes it. It did that only before the repair could publish, or after it had itself been cleared in a round. A source that had missed the round did neither, and its readers refused for 46 s in the rig.

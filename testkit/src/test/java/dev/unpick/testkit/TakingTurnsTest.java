@@ -27,6 +27,24 @@ final class TakingTurnsTest {
   private final TillAndLedger shop = new TillAndLedger();
   private final TestCluster unpick = shop.unpick;
 
+  @Test
+  void theNextCoordinatorKnowsHowFarAnAbsentPartitionHadGot() {
+    shop.setSpecial("owner", "s");
+    shop.postSpecial("bot");
+    shop.till.stop(0);
+    RepairView repair = unpick.startRevoking("bot");
+    unpick.cluster().timeline().runFor(TURN);
+    shop.ledger.stop(0);
+    unpick.cluster().timeline().runFor(TURN);
+
+    shop.coordinator.restart();
+    unpick.cluster().timeline().runFor(TURN);
+
+    assertThat(unpick.show(repair).holdingUp())
+        .map(RepairView.Holdup::partition)
+        .containsExactly("till/0");
+  }
+
   /** Each delivers a parcel that was once left at the coordinator. */
   private final List<Runnable> copies = new ArrayList<>();
 

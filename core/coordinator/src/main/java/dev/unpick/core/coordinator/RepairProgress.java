@@ -52,10 +52,16 @@ final class RepairProgress {
   private final Turns turns;
   private final UnplacedCalls unplaced;
 
+  private Set<Integer> silent = Set.of();
+
   /** The silent partitions, if they hold the frontier, and the frontier of the others. */
   private Set<Integer> absent = Set.of();
 
   private Position rest = Position.START;
+
+  /** Senders then forget only what a stored report has received, so the frontier outlasts it. */
+  private boolean expectsFailover;
+
   private boolean mayGuess;
   private boolean needsApproval;
   private long movedAt;
@@ -142,8 +148,9 @@ final class RepairProgress {
   }
 
   private void seal(long now) {
-    turns.observe(absent, partition -> reports.isSilent(partition, now), now);
+    turns.observe(silent, !absent.isEmpty(), partition -> reports.isSilent(partition, now), now);
     sealing.observe(issued);
+    expectsFailover = turns.mayBeTaken(now) && !sealing.isPastApproval();
     sealing.finishIfAtRest(bystanders);
     if (unplaced.haveStalled()) {
       sealing.lift();
@@ -172,7 +179,7 @@ final class RepairProgress {
   }
 
   private void findAbsent(long now) {
-    Set<Integer> silent = reports.absent(now);
+    silent = reports.absent(now);
     if (bystanders.containsAll(silent)) {
       rest = computed.position();
       absent = Set.of();
@@ -404,7 +411,10 @@ final class RepairProgress {
     Report.Progress progress = reports.of(partition, repair.epoch());
     var reported = new TreeMap<Integer, Long>();
     for (int peer : progress == null ? Set.<Integer>of() : progress.sent().keySet()) {
-      Report.Progress receiver = reports.of(peer, repair.epoch());
+      Report.Progress receiver =
+          expectsFailover
+              ? reports.lasting(peer, repair.epoch())
+              : reports.of(peer, repair.epoch());
       reported.put(peer, receiver == null ? 0 : receiver.received().getOrDefault(partition, 0L));
     }
     boolean briefed = progress != null && progress.rulings() == repair.briefed();

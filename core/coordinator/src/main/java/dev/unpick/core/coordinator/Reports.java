@@ -28,12 +28,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest report of each partition. One that is idle or at rest under a seal is a promise, and
- * is stored, so that it counts while its partition is down. So is the last of one that falls silent,
- * or the next leader would have no frontier until that is back.
+ * is stored, so that it counts while its partition is down. So is the last of one that falls
+ * silent, or the next leader would have no frontier until that is back.
  */
 final class Reports {
   static final long SILENT_MICROS = 600_000;
   private static final long SAVE_MICROS = 100_000;
+  private static final long SAVE_ALL_MICROS = 300_000;
 
   /** One thread takes every report, and answers most with a directive. */
   private static final long GAP_MICROS_PER_BUSY_PARTITION = 100;
@@ -58,6 +59,8 @@ final class Reports {
   private int lastSpeaker;
   private long gapMicros;
   private long savedAt;
+  private long allSavedAt;
+  private boolean wantsAll;
   private long firstHeardAt;
   private long listenedAt;
   private long deafMicros;
@@ -282,6 +285,13 @@ final class Reports {
     }
   }
 
+  /** What the next leader will know of a partition. Asking has all reports stored now and then. */
+  Report.@Nullable Progress lasting(int partition, long epoch) {
+    wantsAll = true;
+    Report report = stored.get(partition);
+    return report == null ? null : report.progress(epoch);
+  }
+
   void save(long now) {
     if (Math.abs(now - savedAt) >= SAVE_MICROS) {
       savedAt = now;
@@ -293,7 +303,10 @@ final class Reports {
         }
       }
       unsaved.clear();
-      for (int partition : working.stream().filter(it -> isSilent(it, now)).toList()) {
+      boolean isDue = wantsAll && Math.abs(now - allSavedAt) >= SAVE_ALL_MICROS;
+      allSavedAt = isDue ? now : allSavedAt;
+      wantsAll = false;
+      for (int partition : working.stream().filter(it -> isDue || isSilent(it, now)).toList()) {
         working.remove(partition);
         stored.put(partition, Objects.requireNonNull(of(partition)).withoutClaims());
       }

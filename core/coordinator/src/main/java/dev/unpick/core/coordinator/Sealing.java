@@ -89,6 +89,10 @@ final class Sealing {
     return stored.get().number;
   }
 
+  boolean isPastApproval() {
+    return stored.get().isPastApproval;
+  }
+
   /** Whether all is drafted that came before the approval. */
   boolean isDrafted() {
     return drafted;

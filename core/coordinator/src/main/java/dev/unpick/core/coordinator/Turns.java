@@ -41,7 +41,7 @@ final class Turns {
 
   private final Register<Row> stored;
   private final long epoch;
-  private long heldUpAt;
+  private long awayAt;
 
   Turns(Register<Row> stored, long epoch) {
     this.stored = stored;
@@ -51,21 +51,19 @@ final class Turns {
   /**
    * Call it in each step.
    *
-   * @param absent the silent partitions, if they hold the epoch up
+   * @param absent the silent partitions
+   * @param holdUp whether they hold the epoch up. Only that begins a row
    * @param isSilent true also of one that has yet to report to this leader
    */
-  void observe(Set<Integer> absent, IntPredicate isSilent, long now) {
+  void observe(Set<Integer> absent, boolean holdUp, IntPredicate isSilent, long now) {
     Row row = stored.get();
     if (row.epoch != epoch) {
-      row =
-          absent.isEmpty()
-              ? row
-              : next(new Row(epoch, 0, 0, now, List.of()), absent, isSilent, now);
+      row = !holdUp ? row : next(new Row(epoch, 0, 0, now, List.of()), absent, isSilent, now);
     } else {
-      heldUpAt = heldUpAt == 0 || !absent.isEmpty() ? now : heldUpAt;
-      row = Math.abs(now - heldUpAt) < CALM_MICROS ? next(row, absent, isSilent, now) : Row.NONE;
+      awayAt = awayAt == 0 || !absent.isEmpty() ? now : awayAt;
+      row = Math.abs(now - awayAt) < CALM_MICROS ? next(row, absent, isSilent, now) : Row.NONE;
     }
-    heldUpAt = row.epoch == epoch ? heldUpAt : 0;
+    awayAt = row.epoch == epoch ? awayAt : 0;
     if (!row.equals(stored.get())) {
       stored.set(row);
     }
@@ -96,10 +94,18 @@ final class Turns {
 
   /** An absence that lasts much longer than the others is no turn. */
   boolean areTaken(long now) {
+    return haveEnded(ENOUGH, now);
+  }
+
+  boolean mayBeTaken(long now) {
+    return haveEnded(1, now);
+  }
+
+  private boolean haveEnded(int count, long now) {
     Row row = stored.get();
     long since = row.open.isEmpty() ? row.countedAt : row.open.getFirst().since;
     return row.epoch == epoch
-        && row.ended >= ENOUGH
+        && row.ended >= count
         && Math.abs(now - since) < Math.min(2 * row.longestMicros, LONGEST_MICROS);
   }
 }

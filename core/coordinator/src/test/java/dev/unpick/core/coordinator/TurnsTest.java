@@ -15,11 +15,12 @@ class TurnsTest {
   private final Register<Turns.Row> stored =
       new StoredProgress(new Staging(new MemoryStore(), 1, 100)).turns();
   private Turns turns = new Turns(stored, 2);
+  private boolean holdUp = true;
   private long now = 1_000_000_000;
 
   private void run(long millis, Set<Integer> absent) {
     for (long end = now + millis * 1000; now < end; now += STEP_MICROS) {
-      turns.observe(absent, absent::contains, now);
+      turns.observe(absent, holdUp && !absent.isEmpty(), absent::contains, now);
     }
   }
 
@@ -73,6 +74,19 @@ class TurnsTest {
     assertThat(turns.areTaken(now)).isFalse();
 
     takeTurns(100, 8);
+    assertThat(turns.areTaken(now)).isTrue();
+  }
+
+  @Test
+  void absencesThatHoldNothingUpBeginNoRow_butKeepOneGoing() {
+    holdUp = false;
+    takeTurns(2000, 4);
+    assertThat(turns.areTaken(now)).isFalse();
+
+    holdUp = true;
+    run(2000, Set.of(3));
+    holdUp = false;
+    takeTurns(2000, 3);
     assertThat(turns.areTaken(now)).isTrue();
   }
 
