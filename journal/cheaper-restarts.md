@@ -40,3 +40,59 @@ One node of 256 MB with one replica, the start cache and only the quick compiler
 | The OpenAPI file was parsed at each start, and the log's and the watchdogs' classes were not in the cache | The first query reads it, and the rehearsal loads them |
 
 **None of these was timed against the old build, or on the fleet.** With all but the sparing, a group that was killed whole acknowledged nothing for 2.7 and 2.9 s, on eight crowded cores.
+
+## A second look
+
+### The roofline
+
+`night --shape fleet --kill-every 1` on 32 cores, at 116c72ac4, by each thread's time on a core and in the queue:
+
+| | Cores |
+|---|---|
+| Live writes, and merging the repair: the old nodes' replica, link and HTTP threads | 11 |
+| Restarted nodes. Their compilers take 2, and their main threads 1.5 | 6.5 |
+| The repair's jobs, and compiling their code | 3.5 |
+| The load generator, status, upkeep and collections | 4 |
+| Idle | 3.5 |
+
+Threads wait about three times as long as they run, so any one gets 0.3 of a core. A start is 1.1 s of work on one thread, and so took 4 s.
+A repair needs each service for up to three visits: to draft, to come to rest and to switch. One is always down. With `R` from a kill until that service reports again, the repair takes about `max(drafting, R) + R + publishing + R/2`.
+Drafting takes 8 s and publishing 3 on this machine. So 15 s needs an `R` under 2.7 s, and it was about 5.
+
+A restarted follower used 3.7 s of CPU in its first 12 s, and one that came to lead 10.3. Of those, 1.3 and 2.8 were the compiler, on 6,000 and 12,000 methods. Only compiled code in the start cache would remove that, and JDK 25 has none.
+
+### What was tried
+
+A follower of the fleet's 50 services with an empty log, on a busy machine. Medians of three or five starts, in turns. "Starved" is on four cores beside ten busy loops.
+
+| | CPU, s | Ready when starved, s | |
+|---|---|---|---|
+| As it was | 2.35 | 4.3 | |
+| Libraries set up on other threads (`HeadStart`), handlers share one check for constants, native reflection | 2.37 | 3.4 | Kept. The first scan for a service provider opens all 160 jars, which took 50 ms |
+| Native reflection by itself | 2.10, from 2.33 | | Kept where only the quick compiler runs. Method handles generate a class for each constructor that JSON binds |
+| And three compiler threads | 2.26 | 3.5 | Kept there for new leaders, whose one thread had a queue for 8 s. A first round of the drill on one core took 4.7 s of CPU, from 5.0 |
+| Without replaying the cache's profiles | 1.95 | 3.0 | Not kept. That first round then took 5.3 s, and the second 1.8 against 1.6 |
+| A cache with no profiles of start-up code | 2.14, from 2.13 | | No gain |
+| Less inlining, higher thresholds, no compiling of start-up code, a cache that is not relocated | Within a tenth | | Each moves time from the compiler to the interpreter, or shows nothing |
+
+**A start is not cheaper, only shorter.** These were found by reading or in profiles, and none was timed by itself:
+
+| Found | Change |
+|---|---|
+| At `nice 8` a repair's jobs waited twenty times as long as they ran | Where nodes share cores they keep the usual priority. With other work, the fleet went from 34 to 47 s to 21 to 29 s. Its least second went from 0.39 to 0.63 down to 0.39 to 0.50, which may be this change's doing |
+| A replica asked every neighbour that had heard of its group, and could not stand until all had answered | It asks only those with a replica, once its own node knows that the group has run |
+| A new coordinator dialled all nodes at once, on the thread that its reports arrive on | Its first poll waits a second, if its predecessor had just polled |
+| A new leader's first read of old history linked zstd, in 0.1 s of CPU | The warm-up does that, during the election |
+| A cold leader's backlog left a sealed repair a quarter of its thread, while writes waited everywhere | It gets half |
+| The cache's key had the count of blocks in `ls -l`, which ext4 changes when it writes a copy back. The next restart then waited for a new rehearsal | The key has only each jar's inode, size and time |
+
+The larger gains were in [when the seal comes](nobody-up-together.md#counting-each-absence).
+
+### Not built
+
+| | Argued gain | Why not |
+|---|---|---|
+| Replay what is provably committed before the election | 0.5 s of `R` | The wait that it overlaps was mostly for the neighbours' answers |
+| Checkpoints of the store between snapshots | 1 to 2 s of `R` | All 153 nodes would pay about as much CPU as the restarts save |
+| A spare process that is already set up | 2.5 s of `R` | Twice the processes, and the same CPU |
+| `status` on an event loop of its own | Up to 2 s in what an operator sees | After each failover of the coordinator, `repair show` went unanswered for 2 to 3 s. We suspect the benchmark's `status` on the same cold node, which asks 153 others. Not traced |
