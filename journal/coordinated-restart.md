@@ -55,4 +55,14 @@ It met an open plan, a repair and a killed coordinator. The oracle found no wron
 But the run failed both limits: one write waited 13.5 s, and two ended as `unavailable`. The nodes had leaders again 5.5 s after they stopped, and the rest of the wait was not traced.
 A second run, which printed each refusal, waited at most 7.9 s, was as clean in 193,000 actions, and failed for one `unavailable`. That was a revoked agent's write.
 An attempt had been cut off, and a block says nothing of an earlier attempt, so the client rightly reports that the write may have been saved. `switch_unserved` counts it as a failure, and has been left so.
+
+`lab bench upgrade` now measures it in one command. It has run twice, with `--shape compact --scale 0.1`, on eight cores that other work also filled.
+
+| Writes a second | The check took | Leaders again after | Longest write at the switch | Unserved |
+|---|---|---|---|---|
+| 8,000 | 63 s | 3.3 s | 8.5 s | None |
+| 25,000, about all that those cores could serve warm | 157 s | 4.7 s | 55 s | **12, so it failed** |
+
+In the second the check itself overloaded the cores for 100 s, although it runs at `nice 4`. The twelve were given up then, after 90 s, while the median was a second. Why those were passed over for so long was not traced. By reading, a client puts a request that is refused again behind all others that wait, and sends new ones first.
+After the switch, cold nodes served under 5,000 a second for six more seconds, and had nothing to spare for the backlog. So an upgrade needs idle cores, and the manual says so. The oracle found nothing wrong in either.
 The run at 25,000 writes a second on a quiet machine is still to be made.

@@ -48,3 +48,6 @@ which then does not count as quick for some seconds. Slow syncs took 2.4 to 4.0 
 
 One small run of `lab bench zone` on the same cores (a twentieth of the night, 500 writes a second) had a longest write of 901 ms, and none unserved. **No run of the old build stood beside it, and
 none was at full size.**
+
+Later, on eight busy cores, one run each and both right: `zone --scale 0.1 --rate 3000 --partitions 3` had a longest write of 901 ms again, and none unserved.
+`failover --rate 10000`, with a p99 of 230 ms before any fault, had longest writes of 1,466 and 254 ms after its two kills, and 473 and 420 ms in planned restarts. Elections took 25 to 110 ms, so the rest of the first was probably a cold leader with a backlog.
