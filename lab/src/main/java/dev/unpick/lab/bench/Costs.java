@@ -23,7 +23,7 @@ final class Costs implements AutoCloseable {
   private static final Duration LONGEST_TAIL = Duration.ofSeconds(30);
 
   /** The counts of all nodes, at the mean time of their answers. */
-  record Sample(double seconds, double cpuSeconds, double logBytes) {}
+  record Sample(double seconds, double cpuSeconds, double logBytes, double throttledSeconds) {}
 
   private final Testbed bed;
   private final NodeMetrics metrics;
@@ -91,6 +91,7 @@ final class Costs implements AutoCloseable {
         .put("extra_cpu_us", Math.round(1e6 * (cpu + laterCpu) / each))
         .put("deferred_cpu_us", Math.round(1e6 * laterCpu / each))
         .put("deferred_s", Math.round(10 * (rested.seconds() - done.seconds())) / 10.0)
+        .put("throttled_share", Math.round(100 * rate(start, done, Sample::throttledSeconds)) / 100.0)
         .put("log_bytes_per_action", Math.round(bytes / each));
   }
 
@@ -125,7 +126,8 @@ final class Costs implements AutoCloseable {
     return new Sample(
         nodes.stream().mapToDouble(Sample::seconds).average().orElseThrow(),
         nodes.stream().mapToDouble(Sample::cpuSeconds).sum(),
-        nodes.stream().mapToDouble(Sample::logBytes).sum());
+        nodes.stream().mapToDouble(Sample::logBytes).sum(),
+ nodes.stream().mapToDouble(Sample::throttledSeconds).average().orElseThrow());
   }
 
   private Sample ask(NodeSpec node) {
@@ -133,6 +135,7 @@ final class Costs implements AutoCloseable {
     return new Sample(
         Span.nowMicros() / 1e6,
         page.get("process_cpu_seconds_total"),
-        page.get("unpick_proposed_bytes_total"));
+        page.get("unpick_proposed_bytes_total"),
+ page.get("unpick_repair_throttled_seconds_total"));
   }
 }

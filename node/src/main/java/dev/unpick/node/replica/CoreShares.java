@@ -22,6 +22,10 @@ public final class CoreShares {
     budget.setPercent(percent);
   }
 
+  public long repairsThrottledNanos() {
+    return budget.throttledNanos();
+  }
+
   /** How many threads clients' commands have just kept busy. */
   public double commandCores() {
     return floods.totalCores(System.nanoTime());

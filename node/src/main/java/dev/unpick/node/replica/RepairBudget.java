@@ -60,6 +60,9 @@ final class RepairBudget {
   /** When the jobs so far would have been done, on as many cores as were allowed. */
   private long paidUntil;
 
+  private long throttledUntil;
+  private long throttledNanos;
+
   RepairBudget(int mostCores, int nodeCores, long now) {
     this.mostCores = mostCores;
     this.nodeCores = nodeCores;
@@ -70,6 +73,7 @@ final class RepairBudget {
     lastJobAt = now - QUIET_NANOS;
     lastDraftAt = now - BETWEEN_DRAFTS_NANOS;
     paidUntil = now;
+    throttledUntil = now;
   }
 
   double cores() {
@@ -116,7 +120,17 @@ final class RepairBudget {
     adapt(now);
     lastJobAt = now;
     paidUntil = now - paidUntil > BURST_NANOS ? now - BURST_NANOS : paidUntil;
-    return cores >= mostCores || paidUntil - now < 0 ? now : paidUntil;
+    if (cores >= mostCores || paidUntil - now < 0) {
+      return now;
+    }
+    throttledNanos += paidUntil - (throttledUntil - now > 0 ? throttledUntil : now);
+    throttledUntil = paidUntil;
+    return paidUntil;
+  }
+
+  /** For how long it has made a job wait, in all. */
+  synchronized long throttledNanos() {
+    return throttledNanos;
   }
 
   /** In CPU time, since a job on a full machine mostly waits for a core. */

@@ -40,6 +40,19 @@ class RepairBudgetTest {
   }
 
   @Test
+  void aWaitIsCountedOnce_howeverManyWorkersShareIt() {
+    serve(2, false);
+    serve(50, true);
+    long before = budget.throttledNanos();
+    budget.spent(100 * MILLISECOND, now);
+
+    long wait = budget.startAt(now) - now;
+    var _ = budget.startAt(now + 1);
+
+    assertThat(budget.throttledNanos() - before).isPositive().isEqualTo(wait);
+  }
+
+  @Test
   void butNotWhileJobsFindFreeCores() {
     serve(2, false);
     double most = budget.cores();
