@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -117,6 +118,7 @@ public final class DependentSearch {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Lead> outgoing = new ArrayList<>();
   private boolean hasAllSources;
+  private int doneInStep;
   private SearchStep.Result last = new SearchStep.Result(-1, SearchStep.State.BUSY, List.of());
 
   /**
@@ -202,23 +204,33 @@ public final class DependentSearch {
   }
 
   public SearchStep.Result take(SearchStep step) {
+    return Objects.requireNonNull(advance(step, TASKS_PER_STEP));
+  }
+
+  /** Does up to a number of a step's tasks. Null if it must be given the same step again. */
+  SearchStep.@Nullable Result advance(SearchStep step, int most) {
     if (step.number() <= last.number()) {
       return last;
     }
     if (step.number() > last.number() + 1) {
       return step.lost();
     }
-    step.leads().forEach(this::pass);
+    if (doneInStep == 0) {
+      step.leads().forEach(this::pass);
+    }
     long heldLimit = parts.staging().heldBytes() + QuotaMeter.LIMIT;
-    for (int done = 0;
-        done < TASKS_PER_STEP && isBusy() && parts.staging().heldBytes() < heldLimit;
-        done++) {
-      if (tasks.isEmpty()) {
+    for (int end = doneInStep + most;
+        doneInStep < TASKS_PER_STEP && isBusy() && parts.staging().heldBytes() < heldLimit;
+        doneInStep++) {
+      if (doneInStep == end) {
+        return null;
+      } else if (tasks.isEmpty()) {
         hasAllSources = !sources.addNext(this);
       } else {
         tasks.remove().run();
       }
     }
+    doneInStep = 0;
     last = new SearchStep.Result(step.number(), state(), List.copyOf(outgoing));
     outgoing.clear();
     if (!isBusy()) {

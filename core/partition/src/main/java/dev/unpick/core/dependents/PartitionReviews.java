@@ -17,15 +17,21 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a partition's part in the coordinator's reviews, and tells the outbox what they found. */
 public final class PartitionReviews {
+  /** A whole step would keep live writes waiting for tens of milliseconds. */
+  private static final int TASKS_PER_SLICE_STEP = 2;
+
   private final Parts parts;
   private final Outbox outbox;
   private final Map<Review.Kind, Open> open = new EnumMap<>(Review.Kind.class);
   private final Map<Review.Kind, Version> ended = new EnumMap<>(Review.Kind.class);
+
+  private final Map<Review.Kind, ReviewMessage.Step> unfinished = new EnumMap<>(Review.Kind.class);
 
   private record Open(Version id, DependentSearch search, Found found) {}
 
@@ -42,6 +48,24 @@ public final class PartitionReviews {
             lastOf(Review.Kind.DECISIONS)),
         new ReviewStatus.Part(outbox.holds().nextStep(null) != null, lastOf(Review.Kind.STEPS)),
         outbox.holds().stepsEnded());
+  }
+
+  /** Does a slice of each step that is under way, and returns whether any still is. */
+  public boolean work() {
+    if (!unfinished.isEmpty()) {
+      unfinished.values().removeIf(this::advance);
+    }
+    return !unfinished.isEmpty();
+  }
+
+  /** Returns whether the step has been answered. */
+  private boolean advance(ReviewMessage.Step step) {
+    DependentSearch search = Objects.requireNonNull(open.get(step.scope().kind())).search;
+    var result = search.advance(step.step(), TASKS_PER_SLICE_STEP * parts.settings().sliceSteps());
+    if (result != null) {
+      reply(new ReviewMessage.Stepped(step.scope(), result));
+    }
+    return result != null;
   }
 
   private Version lastOf(Review.Kind kind) {
@@ -68,11 +92,15 @@ public final class PartitionReviews {
       }
       review = begin(scope, Position.before(lapsedBefore));
       open.put(scope.kind(), review);
+      unfinished.remove(scope.kind());
     }
     if (message instanceof ReviewMessage.Step step) {
-      reply(new ReviewMessage.Stepped(scope, review.search.take(step.step())));
+      if (!unfinished.containsKey(scope.kind()) && !advance(step)) {
+        unfinished.put(scope.kind(), step);
+      }
     } else if (message instanceof ReviewMessage.End end) {
       open.remove(scope.kind());
+      unfinished.remove(scope.kind());
       ended.put(scope.kind(), scope.id());
       outbox
           .holds()

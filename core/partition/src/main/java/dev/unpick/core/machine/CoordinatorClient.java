@@ -190,6 +190,10 @@ final class CoordinatorClient {
     followUps.add(verdict);
   }
 
+  boolean workOnReviews() {
+    return reviews.work();
+  }
+
   void review(ReviewMessage message) {
     reviews.receive(message, lapse.before());
     sender.hurry(message instanceof ReviewMessage.End);

@@ -382,8 +382,9 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
     boolean calls = inbox.work(now);
     boolean postings = reposts.work(now);
     boolean receipts = reading.work();
+    boolean reviews = coordinatorClient.workOnReviews();
     lookups.flush(now);
-    return (parts.deployments().canRepair() && repairs.work(now)) || calls || postings || receipts;
+    return (parts.deployments().canRepair() && repairs.work(now)) || calls || postings || receipts || reviews;
   }
 
   @Override
