@@ -43,7 +43,9 @@ Only the sum was timed. The last column is from profiles on a busy machine, or f
 
 Drafting had slowed from 150,000 actions a second to 80,000 as it went. It now keeps 140,000 or more, and takes about 10 of the 14 s. Publishing fell from about 7 s to 4.
 
-## What is left
+## What was left
+
+[Cheaper merges](cheaper-merges.md) goes on from here.
 
 - The slowest seconds are the first, the switch and the last, at up to 200 ms. They were not traced.
 - Collections took 15% of all CPU in a profile from before these changes, on a busy machine. G1 was at its least young generation, and promoted 14 MB each time. Waiting keys are still a dozen objects each.

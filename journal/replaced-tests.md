@@ -417,3 +417,9 @@ The outbox's author has read the change to `CausedChanges`. It follows the manua
 |---|---|---|
 | Simulator: `Reach`, for `OutagesHoldUpLittle` | Where a service's calls to another could change, all its calls to that one count | **Weaker.** It follows the manual, whose rule changed [so that no value shows without an added call](added-calls-and-the-seal.md#the-rule) |
 | `UsedCellsTest.aJobKeepsOneEntryForAWideRow` | It lists the entries through another method | As strict: one entry, and now its cells too |
+
+## Prefetched values
+
+`RowsTest` held the check that a job's copy of a row is current. `PrefetchesTest` holds the one that has replaced it, for every table, with a lazy put and an ended watch as well.
+The planted faults `put-row-passes-for-unchanged`, `counter-overwritten` and `switch-writes-its-copy-back` went with the copy that they wrote back. `stale-prefetch-is-used` stands for them.
+`RemoteLogTest` watches the encoded cell being collected, since the row that it watched is no longer kept at all.

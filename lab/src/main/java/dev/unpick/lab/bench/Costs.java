@@ -91,7 +91,9 @@ final class Costs implements AutoCloseable {
         .put("extra_cpu_us", Math.round(1e6 * (cpu + laterCpu) / each))
         .put("deferred_cpu_us", Math.round(1e6 * laterCpu / each))
         .put("deferred_s", Math.round(10 * (rested.seconds() - done.seconds())) / 10.0)
-        .put("throttled_share", Math.round(100 * rate(start, done, Sample::throttledSeconds)) / 100.0)
+        .put(
+            "throttled_share",
+            Math.round(100 * rate(start, done, Sample::throttledSeconds)) / 100.0)
         .put("log_bytes_per_action", Math.round(bytes / each));
   }
 
@@ -127,7 +129,7 @@ final class Costs implements AutoCloseable {
         nodes.stream().mapToDouble(Sample::seconds).average().orElseThrow(),
         nodes.stream().mapToDouble(Sample::cpuSeconds).sum(),
         nodes.stream().mapToDouble(Sample::logBytes).sum(),
- nodes.stream().mapToDouble(Sample::throttledSeconds).average().orElseThrow());
+        nodes.stream().mapToDouble(Sample::throttledSeconds).average().orElseThrow());
   }
 
   private Sample ask(NodeSpec node) {
@@ -136,6 +138,6 @@ final class Costs implements AutoCloseable {
         Span.nowMicros() / 1e6,
         page.get("process_cpu_seconds_total"),
         page.get("unpick_proposed_bytes_total"),
- page.get("unpick_repair_throttled_seconds_total"));
+        page.get("unpick_repair_throttled_seconds_total"));
   }
 }

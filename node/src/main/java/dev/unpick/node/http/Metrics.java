@@ -107,7 +107,8 @@ final class Metrics {
         .description("For how long its process could not run")
         .baseUnit("seconds")
         .register(registry);
-    FunctionCounter.builder("unpick.repair.throttled", groups, it -> it.shares().repairsThrottledNanos() / 1e9)
+    FunctionCounter.builder(
+            "unpick.repair.throttled", groups, it -> it.shares().repairsThrottledNanos() / 1e9)
         .description("For how long it has held repairs' jobs back, for live writes' sake")
         .baseUnit("seconds")
         .register(registry);

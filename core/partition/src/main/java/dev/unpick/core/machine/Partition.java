@@ -384,7 +384,11 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
     boolean receipts = reading.work();
     boolean reviews = coordinatorClient.workOnReviews();
     lookups.flush(now);
-    return (parts.deployments().canRepair() && repairs.work(now)) || calls || postings || receipts || reviews;
+    return (parts.deployments().canRepair() && repairs.work(now))
+        || calls
+        || postings
+        || receipts
+        || reviews;
   }
 
   @Override
