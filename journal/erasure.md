@@ -48,10 +48,13 @@ and reports nothing after them until the partition has dropped the rows' cells. 
 ## Wrong guesses
 
 - A partition took whichever order the coordinator sent next. After losing two, it took the second on the strength of a report from before the loss, and never got the first (seed 83 of `--erasures`). The mandate now names the order before.
+- A plan promised a refund that the repair then left. It now counts such an effect as dropped, and its money as left undone.
+- After a loss, each request that may have run before has its key erased again. Each also made the others wait for that, so a backlog drained one request to a batch (seed 7027). Those no longer wait.
+- `send` on a group of refused mails sent hers too. It now leaves hers.
 - `verify` called a repair incomplete, since effects were closed with nobody's word. An erasure now counts as one.
 
 ## Not done
 
-- A plan's forecast still counts the erased keys' outside effects, so a limit may be asked for that is higher than needed.
+- A plan's total of money still has the erased keys' share, so `--max` may be higher than needed.
 - If the coordinator and a partition are both resumed from before an order, it is lost.
 - Any erasure has every replica rewrite its values, since calls and look-ups carry keys everywhere. That was not timed on a large store.

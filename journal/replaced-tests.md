@@ -395,7 +395,7 @@ No check has changed for a run without erasures. With them:
 
 | Check | Now |
 |---|---|
-| `EffectsHappenOnce` | An effect that a repair has changed need not be put right if its key was erased since. `ErasedStaysErased` demands that no step leaves for it |
+| `EffectsHappenOnce` | An effect need not be put right if its key was erased since and a repair lists it as kept, or that listing may be lost or expired. `ErasedStaysErased` demands that no step leaves for it |
 | `NoSavedWriteIsLost` | An erasure is no client's write |
 | `OrdersAreAsGiven` | A listed input may be hidden if it names an erased key, or has expired. The oracle still gets it whole |
 | `OutagesHoldUpLittle` | An erasure writes every field of its key, so it waits if any of those does |

@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,37 @@ class PurgeTest {
       }
     }
     return found;
+  }
+
+  @Test
+  void writesAndCheckpointsGoOnMeanwhile() {
+    var expected = new HashMap<String, String>();
+    var random = new SplittableRandom(1);
+    try (var store = DiskStore.open(folder, RandomWork.SMALL)) {
+      for (int round = 0; round < 3; round++) {
+        CompletableFuture<?> purged = store.purge();
+        for (int step = 0; step < 5000 || !purged.isDone(); step++) {
+          String key = "k" + random.nextInt(3000);
+          String value = random.nextInt(4) == 0 ? null : "v" + step;
+          put(store, key, value);
+          expected.compute(key, (_, _) -> value);
+          if (step % 2000 == 0) {
+            var _ = store.checkpoint(store.lastBatch());
+          }
+        }
+        purged.join();
+      }
+      store.checkpoint(store.lastBatch()).join().verify();
+    }
+    try (var store = DiskStore.open(folder, RandomWork.SMALL)) {
+      assertThat(store.entries(1, new byte[0], null, 100))
+          .toIterable()
+          .hasSize(expected.size())
+          .allMatch(
+              it ->
+                  new String(it.value(), ISO_8859_1)
+                      .equals(expected.get(new String(it.key(), ISO_8859_1))));
+    }
   }
 
   @Test

@@ -12,10 +12,12 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.ApprovalPolicy;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.ErasureCommand;
+import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Erasure;
 import dev.unpick.model.view.FeedPage;
@@ -231,7 +233,35 @@ class ErasureTest {
   }
 
   @Test
-  void norARestoreToBeforeTheOrder() {
+  void aPlanCountsNoMailToHer_whetherItWasDraftedBeforeOrAfter() {
+    unpick.as("bot").set(PRICE, "tea", 1L);
+    bothOrder("clerk", "1");
+    RepairView plan = unpick.plan("bot");
+    assertThat(RepairView.Total.of(plan.partitions()).outside()).isEqualTo(2);
+
+    unpick.erase(EVERYWHERE, ANN);
+    unpick.advance(Duration.ofSeconds(2));
+    assertThat(RepairView.Total.of(unpick.show(plan).partitions()).outside()).isEqualTo(1);
+    unpick.discard(plan);
+    assertThat(RepairView.Total.of(unpick.plan("bot").partitions()).outside()).isEqualTo(1);
+  }
+
+  @Test
+  void aMailThatWasRefusedIsLeft_thoughItsGroupIsSentAgain() {
+    unpick.receivers().behave(MAIL, _ -> Outcome.refused("Full"));
+    bothOrder("clerk", "1");
+    unpick.erase(EVERYWHERE, ANN);
+    unpick.receivers().behave(MAIL, _ -> Outcome.done(""));
+
+    var group = inspect().decisionGroups(DecisionFilter.OPEN).getFirst();
+    inspect().decide(DecisionOrder.ofGroup("send", "Try again", group.id()).asSeen(group.seen()));
+    unpick.settle();
+    assertThat(unpick.receivers().sent(MAIL)).containsExactly(new Mail("bob@a", "plain tea5"));
+    assertThat(inspect().decisionGroups(DecisionFilter.OPEN)).isEmpty();
+  }
+
+  @Test
+  void aRestoreToBeforeTheOrderErasesAgain() {
     bothOrder("clerk", "1");
     long cut = unpick.cluster().timeline().now();
     long id = unpick.erase(EVERYWHERE, ANN).id();

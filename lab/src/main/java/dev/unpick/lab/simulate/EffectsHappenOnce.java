@@ -11,6 +11,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
 import dev.unpick.model.view.Decision;
 import dev.unpick.oracle.Oracle;
 import dev.unpick.testkit.MemoryCluster;
@@ -45,7 +46,10 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   private final Losses losses;
   private final Predicate<ActionId> isErased;
   private final List<Map.Entry<EffectId, Long>> words = new ArrayList<>();
-  private final Set<EffectId> everChanged = new HashSet<>();
+
+  /** Changed effects whose listings may have expired, or have been lost. */
+  private final Set<EffectId> perhapsLeft = new HashSet<>();
+
   private final OutsideAudit audit = new OutsideAudit();
 
   EffectsHappenOnce(
@@ -108,8 +112,8 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   public void accept(Oracle.Effect effect) {
     long age = cluster.timeline().now() - effect.id().action().position().clock();
     boolean expired = age > TimeUnit.MICROSECONDS.convert(cluster.settings().retention());
-    if (!Objects.equals(effect.first(), effect.right())) {
-      everChanged.add(effect.id());
+    if ((expired || losses.any()) && !Objects.equals(effect.first(), effect.right())) {
+      perhapsLeft.add(effect.id());
     }
     if (expired) {
       audit.acceptExpired(effect);
@@ -180,10 +184,25 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
     return run.effects().stream().filter(it -> it.name().equals(name)).findFirst().orElse(null);
   }
 
+  /** An erased key's effect may stay wrong, if its repair says that it was kept. */
+  private void allowForErasures() {
+    losses.revisions.all().forEach(it -> perhapsLeft.add(it.id()));
+    for (int partition = 1; partition <= replicas.stores().size(); partition++) {
+      var views =
+          Outbox.reading(replicas.stores().get(partition - 1), cluster.catalog(), partition)
+              .views();
+      for (RepairView repair : repairs.views()) {
+        views.listed(repair.id(), null, Integer.MAX_VALUE).stream()
+            .filter(it -> it.status() == Status.KEPT)
+            .forEach(it -> perhapsLeft.add(it.id()));
+      }
+    }
+    perhapsLeft.stream().filter(it -> isErased.test(it.action())).forEach(audit::resolved);
+  }
+
   @Override
   public void ended() {
-    everChanged.addAll(losses.revisions.all().stream().map(it -> it.id()).toList());
-    everChanged.stream().filter(it -> isErased.test(it.action())).forEach(audit::resolved);
+    allowForErasures();
     changes.ended();
     words.forEach(word -> checkListed(word.getKey(), word.getValue()));
     OutsideAudit.Report report = audit();

@@ -8,6 +8,7 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.Page;
@@ -167,6 +168,18 @@ final class Repairs {
 
   /** A repair's verdicts, each with the order that gave it. */
   List<Reply.Verdicts.Given> verdictsOf(long repair) {
+    // A listing hides the inputs that name erased keys.
+    var whole = (Reply.Repairs) ask(List.of(new Control.Show(repair, true))).getFirst();
+    Iterator<Ruling> stored =
+        whole.repairs().getFirst().rulings().stream()
+            .filter(Ruling.Verdict.class::isInstance)
+            .iterator();
+    return listedVerdictsOf(repair).stream()
+        .map(it -> new Reply.Verdicts.Given((Ruling.Verdict) stored.next(), it.order()))
+        .toList();
+  }
+
+  private List<Reply.Verdicts.Given> listedVerdictsOf(long repair) {
     return Page.all(
         paging -> {
           var page =

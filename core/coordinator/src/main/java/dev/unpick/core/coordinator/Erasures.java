@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Erasures {
   private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
+  private static final long LOOK_MICROS = TimeUnit.MINUTES.toMicros(1);
 
   private final StateTable<Long, Order> orders;
   private final StateTable<PartId, Part> parts;
@@ -42,6 +43,7 @@ final class Erasures {
   private final Map<Integer, Lineage.Footing> heard = new HashMap<>();
   private List<Order> retiring = List.of();
   private byte @Nullable [] blankingFrom;
+  private long lookedAt;
 
   private record PartId(long stamp, int partition) {
     byte[] key() {
@@ -150,10 +152,13 @@ final class Erasures {
       purges.set(Purges.at(purges.get(), now));
     }
     Books old = books.get();
-    if (horizon == 0 || Math.abs(now - old.tidiedMicros) < DAY_MICROS) {
-      return;
-    }
     if (blankingFrom == null) {
+      if (horizon == 0
+          || Math.abs(now - old.tidiedMicros) < DAY_MICROS
+          || Math.abs(now - lookedAt) < LOOK_MICROS) {
+        return;
+      }
+      lookedAt = now;
       retiring =
           LongStream.rangeClosed(old.retired + 1, old.last)
               .mapToObj(this::order)

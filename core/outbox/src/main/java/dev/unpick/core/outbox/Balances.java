@@ -3,6 +3,7 @@ package dev.unpick.core.outbox;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Sum;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
 import java.util.Map;
 import java.util.Objects;
@@ -12,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 public final class Balances {
   private final OutboxStore store;
   private final Kinds kinds;
+  private final Reconciler reconciler;
   private final Family family;
 
-  Balances(OutboxStore store, Kinds kinds, Family family) {
+  Balances(OutboxStore store, Kinds kinds, Reconciler reconciler) {
     this.store = store;
     this.kinds = kinds;
-    this.family = family;
+    this.reconciler = reconciler;
+    family = reconciler.family;
   }
 
   /** See {@link Kinds#worthOf}. */
@@ -32,6 +35,11 @@ public final class Balances {
   public Run.@Nullable Effect holding(EffectId id, Run.@Nullable Effect recorded) {
     Entry entry = store.find(id);
     return entry == null || entry.listings.isEmpty() ? recorded : entry.held;
+  }
+
+  /** Whether a change to an effect will be left undone, since its action's key is erased. */
+  public boolean isErased(Action action, Run.Effect effect) {
+    return reconciler.isErased(action, effect);
   }
 
   /** The money of an effect that waits for a decision or a step. Null if it does not wait. */

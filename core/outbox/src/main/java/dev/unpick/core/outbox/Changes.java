@@ -125,6 +125,9 @@ record Changes(
         return new Tally.Outside(0, 0, 0, 1);
       }
     }
+    if (reconciler.isErased(action, subject)) {
+      return new Tally.Outside(1, 0, 0, 0);
+    }
     Entry unheard = unheard(id, entry, onRecord(id, before), after);
     if (unheard != null
         && (unheard.doubts.isUnsure() || reconciler.lostHoldings.stated(unheard) == null)) {

@@ -369,7 +369,7 @@ public final class Outbox {
   }
 
   public Balances balances() {
-    return new Balances(store, parts.kinds, reconciler.family);
+    return new Balances(store, parts.kinds, reconciler);
   }
 
   public EffectViews views() {

@@ -4,6 +4,7 @@ import dev.unpick.core.state.Register;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.attach.Attached;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
@@ -154,11 +155,22 @@ final class Reconciler {
     return false;
   }
 
-  /** Whether a repair has changed it, and no step may leave, since its key is erased. */
+  /**
+   * Whether a repair or a person wants a step for it that may not leave, since its key is erased.
+   */
   boolean isErased(Entry entry) {
-    return !entry.listings.isEmpty()
+    return !(entry.listings.isEmpty() && entry.words.decisions().isEmpty())
         && host.isErased(entry.key, entry.position())
         && !isPosting(entry);
+  }
+
+  /** The same for a change that is only drafted. */
+  boolean isErased(Action action, Run.Effect effect) {
+    if (!host.isErased(action.key(), action.position())) {
+      return false;
+    }
+    Kinds.Declared declared = kinds.toSend(action.position(), effect);
+    return declared == null || !declared.isInside();
   }
 
   /** Takes an attempt out of flight. The caller then reconciles its entry. */

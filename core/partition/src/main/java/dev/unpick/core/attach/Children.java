@@ -54,7 +54,8 @@ final class Children {
         Tables.Attached.CHILDREN,
         from,
         found -> {
-          Family family = Codec.json(Family.class).decode(Staging.untagged(found.key()));
+          var key = new String(Staging.untagged(found.key()), StandardCharsets.UTF_8);
+          Family family = Json.read(key, Family.class);
           List<String> left =
               isErased.test(family.parent) ? List.of() : of(family.parent, family.table, isErased);
           if (!left.equals(found.value().keys)) {

@@ -136,7 +136,7 @@ public final class Runner {
           Problem.UNAVAILABLE, "Its handler is being checked for a cache. Try again");
     }
     if (task.origin instanceof Origin.Request
-        && parts.erased().isQueued(task.key)
+        && parts.erased().holdsUp(task.key, task.again)
         && !(task.program instanceof Program.Erase)) {
       return new Refused(Problem.UNAVAILABLE, "Its key is being erased. Try again");
     }

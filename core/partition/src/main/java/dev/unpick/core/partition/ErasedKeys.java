@@ -228,6 +228,12 @@ public final class ErasedKeys {
     return hasQueue && queue.get(RowRef.partitionKey(rowKey)) != null;
   }
 
+  /** Whether a request has to wait for that. One that will be erased too need not. */
+  public boolean holdsUp(String key, boolean again) {
+    return isQueued(key)
+        && !(again && requireNonNull(marks.get(RowRef.partitionKey(key))).repeated);
+  }
+
   /**
    * An erasure has deleted some of a name's rows, or the last.
    *

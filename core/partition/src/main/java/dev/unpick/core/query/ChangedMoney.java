@@ -63,10 +63,10 @@ final class ChangedMoney {
     long repair = touch.revision().repair();
     boolean isPublished = !touch.isDraft() && evidence.outbox.views().find(repair, id) != null;
     if (Review.haveTwoAddressees(wrong, right)) {
-      addChange(id, wrong, null, isPublished);
-      addChange(id, null, right, isPublished);
+      addChange(touch, id, wrong, null, isPublished);
+      addChange(touch, id, null, right, isPublished);
     } else if (!Objects.equals(wrong, right)) {
-      addChange(id, wrong, right, isPublished);
+      addChange(touch, id, wrong, right, isPublished);
     }
     if (isPublished) {
       Balances balances = evidence.outbox.balances();
@@ -84,16 +84,27 @@ final class ChangedMoney {
   }
 
   private void addChange(
-      EffectId id, Run.@Nullable Effect wrong, Run.@Nullable Effect right, boolean isPublished) {
+      Touch touch,
+      EffectId id,
+      Run.@Nullable Effect wrong,
+      Run.@Nullable Effect right,
+      boolean isPublished) {
     Outbox outbox = evidence.outbox;
     Position position = id.action().position();
     Run.Effect effect = Objects.requireNonNull(wrong == null ? right : wrong);
+    boolean isLeft = outbox.balances().isErased(touch.action(), effect);
     outbox
         .balances()
         .between(position, wrong, right)
         .forEach(
             (currency, change) -> {
-              addSums(effect, currency, change, isPublished ? Sum.ZERO : change, Sum.ZERO);
+              Sum drafted = isPublished ? Sum.ZERO : change;
+              addSums(
+                  effect,
+                  currency,
+                  change,
+                  isLeft ? Sum.ZERO : drafted,
+                  isLeft ? drafted : Sum.ZERO);
               items.add(
                   new RepairCost.Item(
                       id.toString(),

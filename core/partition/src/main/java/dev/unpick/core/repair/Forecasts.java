@@ -64,9 +64,12 @@ final class Forecasts {
     statementsCounted = staging.register(space, Tables.Epoch.FORECAST_STATEMENTS, Codec.NUMBER, 0L);
   }
 
-  /** The next actions whose forecasts a statement about a whole kind may have outdated. */
-  List<Position> takeRestated() {
-    long made = outbox.statementsMade();
+  /**
+   * The next actions whose forecasts a statement about a whole kind may have outdated, or an
+   * erasure.
+   */
+  List<Position> takeRestated(long lastErasure) {
+    long made = outbox.statementsMade() + lastErasure;
     if (made == statementsCounted.get()) {
       return List.of();
     }

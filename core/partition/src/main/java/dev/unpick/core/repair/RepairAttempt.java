@@ -210,7 +210,7 @@ public final class RepairAttempt {
   }
 
   void forecastAgain(List<Position> actions, long now) {
-    for (List<Position> some : List.of(actions, forecasts.takeRestated())) {
+    for (List<Position> some : List.of(actions, forecasts.takeRestated(parts.erased().taken()))) {
       some.forEach(action -> news |= forecasts.again(action, drafts, now));
     }
   }

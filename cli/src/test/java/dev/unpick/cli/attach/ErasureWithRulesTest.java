@@ -1,0 +1,64 @@
+package dev.unpick.cli.attach;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.lab.attach.ShopSql;
+import dev.unpick.model.Json;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.Erasure;
+import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.TimeRange;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Rules have summed the erased rows, and sent them to a service that charges cards. */
+class ErasureWithRulesTest extends WithRules {
+  @BeforeEach
+  void overcharge() throws Exception {
+    open();
+    shop.as("bot", ShopSql.triplePrice("tea"));
+    orderAndBill("secret", "tea", "jam");
+    orderAndBill("bob", "tea", "jam");
+    shop.settle();
+  }
+
+  private Erasure erase(String key, String... places) throws SQLException {
+    long id = shop.unpick.startErasing(List.of(places), key).id();
+    shop.settle();
+    assertThat(shop.unpick.erasure(id).refused()).isEmpty();
+    return shop.unpick.erasure(id);
+  }
+
+  @Test
+  void onlyTheOthersAreRefunded_andOnItsDateNothingIsLeft() throws Exception {
+    long id = erase("secret", "shop.orders", "shop.lines:ord", "shop.bills", "billing").id();
+    shop.revoke("bot");
+    var shown =
+        List.of(
+            shop.inspect().decisions(DecisionFilter.OPEN, Paging.first(100)),
+            shop.inspect().exportHistory("shop", TimeRange.ALL, Paging.first(100)),
+            shop.unpick.questions().stream().map(shop.unpick::listed).toList());
+    assertThat(Json.write(shown)).contains("bob").doesNotContain("secret");
+    keepAll();
+    assertThat(shop.rows("bills")).containsExactly("(bob,bob,bob,150)");
+    assertThat(paid()).isEqualTo(Map.of("secret", 350L, "bob", 150L));
+
+    shop.unpick.questions().forEach(shop.unpick::close);
+    shop.unpick.advanceTo(shop.unpick.erasure(id).goneMicros());
+    assertThat(shop.unpick.placesOf("secret")).isEmpty();
+  }
+
+  @Test
+  void aSumGoesOnWithoutItsErasedRows() throws Exception {
+    erase("jam", "shop.lines:sku");
+    run("web", ShopSql.oneMore("bob"));
+    assertThat(total("bob")).isEqualTo("600");
+
+    shop.revoke("bot");
+    keepAll();
+    assertThat(total("bob")).isEqualTo("200");
+  }
+}
