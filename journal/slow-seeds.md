@@ -26,3 +26,14 @@ The bound is the speed of one key's replay, which also [refuses writes to a hot 
 This seed of the quick run took nine minutes. It is another whose replay is hardly quicker than its endless traffic, so it has thousands of outside effects. Any change to the engine moves that to other seeds.
 But 85% of the time was the checks': `LimitsHold` and `StatusesOnlyMoveForward` read every listed effect after every commit, and at the end `ProviderCheck` parsed each question for each payload.
 They now look at the entries that a commit has changed, and find questions by their words. Listings of over 128 effects are still read whole now and then. The seed takes about 30 s on a busy machine.
+
+## 500042984071: a redo that is a chain of look-ups
+
+It is the same bound. The trace shows both partitions a steady 5 to 6 s behind, under wide fences, with the frontier gaining about as fast as the clock. So the redo would have ended.
+What stopped the seed was its allowance of handler steps: the window was at its least, and each hop redid all of it. With a least window of 4 in place of 8, the seed passes on the commit where it failed.
+That is one run, and any change of timing also makes it pass, so it is weak evidence. The replay is no quicker for it.
+
+## 222998726231: a chain of added calls
+
+It still fails `WorkIsLinear`. Of the 171 KB that its 32 calls add to the log, the queue, the blocks and the listing have about 30 each, and the postings, the packets and the segments 14 to 21.
+All of those hold the calls' positions, which grow with depth. No one of them is enough to pass, so it needs a shorter form of position. That was not built.

@@ -12,11 +12,16 @@ import dev.unpick.lab.protocol.Shelves.Books;
 import dev.unpick.lab.protocol.Shelves.Visit;
 import dev.unpick.lab.simulate.WorkMeter;
 import dev.unpick.lab.simulate.WorkMeter.Work;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.testkit.Conditions;
 import dev.unpick.testkit.TestCluster;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -62,36 +67,68 @@ final class BoundedWorkTest {
     return cost;
   }
 
+  /** A plan that has passed a queue's takes, with so little memory that its draft is spilled. */
+  private record DraftedQueue(WorkMeter meter, RepairView plan, List<ActionId> takes) {
+    static final int LENGTH = 2500;
+    static final int SMALL_TAKE = 200;
+
+    static DraftedQueue make() {
+      var meter = new WorkMeter(Shelves.catalog());
+      TestCluster unpick = meter.unpick();
+      unpick
+          .cluster()
+          .setConditions(
+              new Conditions() {
+                @Override
+                public long memory(int group) {
+                  return 64 << 10;
+                }
+              });
+      unpick.as("agent").call(STOCK, new Books("q", 0, 1, 1));
+      for (int from = 1; from <= LENGTH; from += 100) {
+        unpick.as("ann").call(STOCK, new Books("q", from, 100, 1));
+      }
+      var takes = new ArrayList<ActionId>();
+      for (int taken = 10; taken < LENGTH; taken += 10) {
+        int books = takes.size() == SMALL_TAKE ? 1 : 10;
+        takes.add(unpick.as("bob").call(Shelves.TAKE, new Visit("q", books)).action());
+      }
+      return new DraftedQueue(meter, unpick.plan("agent"), takes);
+    }
+
+    /** Returns the operations that drafting it took. */
+    long takeOneMore() {
+      meter.unpick().cluster().timeline().runFor(Duration.ofSeconds(1));
+      long before = meter.work().operations();
+      meter.unpick().as("bob").call(Shelves.TAKE, new Visit("q", 1));
+      meter.unpick().cluster().timeline().runFor(Duration.ofSeconds(1));
+      return meter.work().operations() - before;
+    }
+
+    void applyAndCheck() {
+      meter.unpick().apply(meter.unpick().await(plan, RepairView.State.PLANNED));
+      Shelves.assertOracleAgrees(meter.unpick());
+    }
+  }
+
   @Test
   void aQueueThatIsDraftedIsNotWalkedAgainForTheNextScan_thoughMemoryIsShort() {
-    int length = 2500;
-    var meter = new WorkMeter(Shelves.catalog());
-    TestCluster unpick = meter.unpick();
-    unpick
-        .cluster()
-        .setConditions(
-            new Conditions() {
-              @Override
-              public long memory(int group) {
-                return 64 << 10;
-              }
-            });
-    unpick.as("agent").call(STOCK, new Books("q", 0, 1, 1));
-    for (int from = 1; from <= length; from += 100) {
-      unpick.as("ann").call(STOCK, new Books("q", from, 100, 1));
-    }
-    for (int taken = 10; taken < length; taken += 10) {
-      unpick.as("bob").call(Shelves.TAKE, new Visit("q", 10));
-    }
-    RepairView plan = unpick.plan("agent");
-    long before = meter.work().operations();
+    var queue = DraftedQueue.make();
 
-    unpick.as("bob").call(Shelves.TAKE, new Visit("q", 1));
-    unpick.cluster().timeline().runFor(Duration.ofSeconds(1));
+    assertThat(queue.takeOneMore()).isLessThan(DraftedQueue.LENGTH);
+    queue.applyAndCheck();
+  }
 
-    assertThat(meter.work().operations() - before).isLessThan(length);
-    unpick.apply(plan);
-    Shelves.assertOracleAgrees(unpick);
+  @Test
+  void butAnOrderThatJoinsThePlanGoesBackOverIt() {
+    var queue = DraftedQueue.make();
+    queue.takeOneMore();
+    TestCluster unpick = queue.meter.unpick();
+
+    var undo = List.of(Ruling.Verdict.cancel(queue.takes.get(DraftedQueue.SMALL_TAKE)));
+    unpick.order(new Control.Amend(unpick.author(), queue.plan.id(), undo, false));
+
+    queue.applyAndCheck();
   }
 
   @Test
