@@ -73,6 +73,8 @@ final class ForgottenNoticeTest extends ThreeDepots {
     Receipt stale = receiptFrom(north);
     RepairView plan = unpick.plan("bot");
     pass(LONG_AGO.toMillis());
+    unpick.as("clerk").set(south.value, "b", 2L); // A quiet partition's clock stands still.
+    pass(100);
 
     Reply.Done edit = ann.cite(stale).set(south.value, "a", 9L);
     unpick.apply(plan);

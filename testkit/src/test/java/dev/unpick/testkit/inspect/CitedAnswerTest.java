@@ -78,12 +78,12 @@ final class CitedAnswerTest {
     test.as("owner").insert(sign, "door", Map.of("word", "open"));
     Actor owner = test.as("owner");
     owner.read(word, "door");
-    owner.insert(sign, "gate", Map.of("word", "open"));
+    owner.insert(sign, "door/back", Map.of("word", "open"));
     test.as("bot").set(word, "door", "shut");
     Receipt answer = requireNonNull(test.as("ann").call(ask, new Ask("door")).receipt());
     test.revoke("bot");
 
-    assertThatThrownBy(() -> test.as("ann").cite(answer).set(word, "gate", "shut"))
+    assertThatThrownBy(() -> test.as("ann").cite(answer).set(word, "door/back", "shut"))
         .hasMessageContaining("Read again");
   }
 
