@@ -401,6 +401,8 @@ No check has changed for a run without erasures. With them:
 | `OutagesHoldUpLittle` | An erasure writes every field of its key, so it waits if any of those does |
 | `verify` | An erasure of its key closes an effect's status, as a person's word does |
 
+Seed 20262 showed a fault of `OrdersInForce` that has nothing to do with erasures. It ignored a repair that an operator had applied after a resume, but before the coordinator had noted its loss. Such a repair now counts, so the oracle demands its revocation.
+
 ## Bystanders
 
 `PlansInOutagesTest.norDoesOneThatIsOnlySlowToBeDraftedAgain` held the repair of a partition that had nothing to draft, which no longer needs a turn. The agent now has a write there. Its assertions are the same.

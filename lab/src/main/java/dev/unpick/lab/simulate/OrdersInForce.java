@@ -77,6 +77,7 @@ final class OrdersInForce {
   private final List<Published> published = new ArrayList<>();
 
   private boolean partitionsWentBack;
+  private long wentBackAt = Long.MAX_VALUE;
 
   OrdersInForce(
       MemoryCluster cluster, Replicas replicas, Repairs repairs, OrdersAreAsGiven orders) {
@@ -110,8 +111,12 @@ final class OrdersInForce {
   private boolean onlyRecallsALostOne(RepairView repair) {
     List<String> commands = repair.orders().stream().map(RepairView.Order::command).toList();
     int lost = commands.lastIndexOf("lost");
+    int apply = commands.lastIndexOf("apply");
+    // That may be before the coordinator has found out what it has lost.
+    boolean isAppliedAgain =
+        apply > lost || (apply >= 0 && repair.orders().get(apply).atMicros() > wentBackAt);
     return lost >= 0
-        && (commands.lastIndexOf("apply") < lost
+        && (!isAppliedAgain
             || published.stream().anyMatch(it -> it.lost && it.view.id() == repair.id()));
   }
 
@@ -120,6 +125,7 @@ final class OrdersInForce {
       partitionsWentBack = true;
       return;
     }
+    wentBackAt = cluster.coordinator().wallClock();
     published.replaceAll(
         it ->
             repairs.has(it.view.id()) && repairs.of(it.view.id()).doneAt != Repairs.NEVER
