@@ -22,3 +22,6 @@ The alphabetical order also applies to methods. A fifth build, in that order, fa
 
 **What is still left to chance.** The demo, `lab faults`, `CrashTest` and the property tests draw fresh seeds, and print them. The first two also run on real time, so they can meet an open bug. The simulator's seeds in CI are fixed.
 An expected failure should not rest on a seed, since any change to the engine or the simulator gives that seed another history.
+
+`CutOffNodeTest` and `NoReadIsLostTest` later failed once each under load, and no log was kept. Reading the first found a fault: a resume took a node that had uploaded nothing lately for gone at once, though it might only just have been elected. It is now watched like any other.
+The second passed at a load of 100. A command used to give up on a node that was slow to answer for 1.5 s, which is the likeliest cause, and now waits. Neither is proven to be what failed.
