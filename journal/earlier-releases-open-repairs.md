@@ -15,6 +15,8 @@ A redo also costs the operator something: its outside effects can no longer be c
 
 The coordinator redoes every open repair of 0.4.0 and earlier, since it cannot tell which of them 0.3.0 began. The dropped epoch has not ended alone, so the redo visits what it had published as it does what an overtaker has: every cell that such an action ever wrote may have moved.
 
+The redo gives the repair's verdicts again. It took those that 0.3.0 had published for news, and revised 136 actions a second time in one upgrade. `VerdictLog.plus` now knows them. An undone refusal is still revised twice, since 0.3.0 did not mark it for those who cite it.
+
 A second look kept `Rebaser` too. A redo could do the work of a third of it, but not the visits, and the coordinator would need as many lines to order that redo.
 
 **Not tried:** rebuilding the rows and before-images of half-published keys from history alone. That would free every format, and replace ending alone.

@@ -425,3 +425,9 @@ The outbox's author has read the change to `CausedChanges`. It follows the manua
 `RowsTest` held the check that a job's copy of a row is current. `PrefetchesTest` holds the one that has replaced it, for every table, with a lazy put and an ended watch as well.
 The planted faults `put-row-passes-for-unchanged`, `counter-overwritten` and `switch-writes-its-copy-back` went with the copy that they wrote back. `stale-prefetch-is-used` stands for them.
 `RemoteLogTest` watches the encoded cell being collected, since the row that it watched is no longer kept at all.
+
+## A redo after 0.3.0
+
+| Check | Change | Why |
+|---|---|---|
+| Oracle: `Audit.checkRevisions` | One repair may revise a refusal a second time, if the first left it undone without the mark and the second adds only that | **Weaker, for that form alone.** No release since 0.6.0 writes the first, and [the redo must add the mark](earlier-releases-open-repairs.md) |

@@ -13,7 +13,9 @@ import dev.unpick.model.history.Ruling.Verdict;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import dev.unpick.model.history.VerdictLog;
+import dev.unpick.model.history.VerdictLog.Entry;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The single verdicts of value format 2 keep their meaning, and can be taken back. */
@@ -44,7 +46,7 @@ final class VerdictLogTest {
   }
 
   private Ruled without(long repair) {
-    var recall = new VerdictLog.Entry(repair, 0, new Verdict(ID, Choice.TAKE_BACK, "", 0));
+    var recall = new Entry(repair, 0, new Verdict(ID, Choice.TAKE_BACK, "", 0));
     return revised.verdicts().plus(List.of(recall), "shop", action).sum();
   }
 
@@ -68,6 +70,33 @@ final class VerdictLogTest {
     assertThat(without(3).isCancelled()).isTrue();
     assertThat(without(2).isCancelled()).isFalse();
     assertThat(without(2).input(OFFERED)).isEqualTo(AMENDED);
+  }
+
+  private VerdictLog redone(long repair, Verdict... verdicts) {
+    var given = Stream.of(verdicts).map(it -> new Entry(repair, Entry.WHOLE, it)).toList();
+    return revised.verdicts().plus(given, "shop", action);
+  }
+
+  @Test
+  void aRedoFindsThatItsVerdictIsPublished() {
+    stored(1, Choice.UNDO, "", 0);
+    var undo = new Verdict(ID, Choice.UNDO, "", 0);
+
+    assertThat(redone(1, undo)).isEqualTo(revised.verdicts());
+    assertThat(redone(2, undo).entries()).hasSize(2);
+  }
+
+  @Test
+  void alsoIfItsPlanHadTwoForTheAction() {
+    stored(1, Choice.KEEP, AMENDED, 5);
+
+    VerdictLog log =
+        redone(
+            1,
+            new Verdict(ID, Choice.REPLACE, AMENDED, 0),
+            new Verdict(ID, Choice.KEEP, AMENDED, 5));
+
+    assertThat(log).isEqualTo(revised.verdicts());
   }
 
   @Test

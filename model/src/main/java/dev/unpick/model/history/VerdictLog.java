@@ -66,7 +66,7 @@ public record VerdictLog(List<Entry> entries) {
 
   /** With what one repair has ruled about an action of a service. */
   public VerdictLog plus(List<Entry> given, String service, Action action) {
-    if (given.isEmpty()) {
+    if (given.isEmpty() || endsWithWhole(given.getLast())) {
       return this;
     }
     var all = new ArrayList<>(entries);
@@ -114,6 +114,18 @@ public record VerdictLog(List<Entry> entries) {
       }
     }
     return new VerdictLog(List.copyOf(all));
+  }
+
+  /** A redo gives again what its repair had published in format 2. */
+  private boolean endsWithWhole(Entry given) {
+    if (given.order != Entry.WHOLE || entries.isEmpty()) {
+      return false;
+    }
+    Entry last = entries.getLast();
+    return last.order == Entry.WHOLE
+        && last.repair == given.repair
+        && last.verdict.choice() == given.verdict.choice()
+        && sum().replacedBy(given.verdict).equals(sum());
   }
 
   /** The last verdict of format 2, if that is an undo. */
