@@ -22,6 +22,26 @@ At 1,000 partitions a repair of 25 raised live p99 from 46 to 700 ms, and blocki
 
 The last two changes were counted together. The entries and messages are the bystanders', and the bytes are the cuts'.
 
+## On 32 cores
+
+`lab bench wide --history 0 --no-references --warm-up 20`, three runs each, in turns. All were right, and no write was unserved. **The later commit also has other work,** on pacing and on what a visit costs, so these are not this change's gains alone.
+
+| | 44460707 | 1ef11471 | Target |
+|---|---|---|---|
+| `repair_s` | 10.6, 10.9, 8.3 | 7.4, 7.9, 6.9 | 1.3 times the night's, so about 5.9 |
+| `blocked_s` | 1.17, 1.08, 0.94 | 0.58, 0.69, 0.65 | 0.5 |
+| p99 during, ms | 913, 778, 905 | 311, 453, 350 | 100 |
+| Least second | 0.57, 0.58, 0.44 | 0.87, 0.74, 0.82 | 0.9 |
+| p50; p99 before, ms | 5.6 to 6.9; 52 to 90 | **10.9 to 13.0**; 63 to 72 | |
+| `tiny_repair_s` | 0.38, 0.35, 0.33 | 0.25, 0.23, 0.21 | |
+| `live_cores`; `idle_cores` | 18.0 to 19.1; 0.94 to 1.09 | 13.1 to 13.9; **1.12 to 1.26** | |
+
+Every target is missed, and the cores are the bound. In the repair's first 1.5 s the nodes ran on 23 of them: 7 for replicas, 4.4 for compilers and 4 for jobs. Ten replica threads were waiting for one.
+The worst two seconds are the first, while the compilers are busiest. Live p99 is 63 to 72 ms with no repair at all.
+
+**A wrong guess.** We had expected bystanders and reports to be most of the repair's cost. Under live traffic each partition writes 25 entries a second anyway, and the replicas' threads fell only from 8 cores to 7.
+In a profile on 8 busy cores the coordinator had a seventh of its node's samples, and no bystander's work stood out. Not tried: a longer warm-up, and letting idle leaders go without ticks.
+
 ## Bundles
 
 | Option | |
@@ -55,6 +75,10 @@ With 1,500 partitions on nine nodes, three were killed in mid-repair, and their 
 | Rounds wait 5 ms for each partition past 200, and 5 s at most | 14,747 | 3.5 MB | 1 |
 
 A long outage still has every partition report ten times a second. A bystander cannot stay out of a round, since it must guard against what the absent can reach.
+
+## What could not go
+
+The rounds, the turns and the relay stay, for [the reasons that the stored seal left](nobody-up-together.md#what-went-and-what-could-not). The rounds now also serve added calls that have no place.
 
 ## Cuts
 

@@ -431,3 +431,8 @@ The planted faults `put-row-passes-for-unchanged`, `counter-overwritten` and `sw
 | Check | Change | Why |
 |---|---|---|
 | Oracle: `Audit.checkRevisions` | One repair may revise a refusal a second time, if the first left it undone without the mark and the second adds only that | **Weaker, for that form alone.** No release since 0.6.0 writes the first, and [the redo must add the mark](earlier-releases-open-repairs.md) |
+
+| Test | What changed |
+|---|---|
+| `TraceTest` | It plays seeds 1 to 3. With nodes, seed 1's repairs touch no partition, so nobody is told of a seal. All three must repeat exactly, and one must show the old sequence |
+| `OrdersInForce.note` | A repair that a cut-off leader's last batches end again keeps its first place, if it is identical. Seed 54000 of `--losses` had demanded a revocation that a later reinstatement had ended |

@@ -49,6 +49,17 @@ final class OrdersInForce {
       return view.doneMicros() != 0;
     }
 
+    /** A cut-off leader's last batches can end a repair that its successor had ended too. */
+    boolean hasEndedAs(RepairView again, List<GivenOrder> itsVerdicts) {
+      return lost
+          && isDone()
+          && view.id() == again.id()
+          && view.createdMicros() == again.createdMicros()
+          && view.rulings().equals(again.rulings())
+          && verdicts.equals(itsVerdicts)
+          && again.orders().equals(view.orders());
+    }
+
     Stream<String> principals() {
       return view.rulings().stream()
           .flatMap(
@@ -97,6 +108,9 @@ final class OrdersInForce {
       return;
     }
     List<GivenOrder> verdicts = orders.find(repair);
+    if (published.stream().anyMatch(it -> it.hasEndedAs(repair, verdicts))) {
+      return;
+    }
     published.removeIf(
         it ->
             it.view.id() == repair.id()

@@ -9,14 +9,22 @@ import org.junit.jupiter.api.Test;
 final class TraceTest {
   @Test
   void aTraceTellsOfARepairAndChangesNothing() {
-    Set<Feature> features = Simulation.runsOf(1).getFirst();
-    var lines = new ArrayList<String>();
+    var traces = new ArrayList<String>();
+    for (long seed = 1; seed <= 3; seed++) {
+      Set<Feature> features = Simulation.runsOf(seed).getFirst();
+      var lines = new ArrayList<String>();
 
-    Coverage traced = new Simulation(1, features).traced(lines::add).run();
+      Coverage traced = new Simulation(seed, features).traced(lines::add).run();
 
-    assertThat(traced).isEqualTo(new Simulation(1, features).run());
-    assertThat(String.join("\n", lines))
-        .containsSubsequence("order: Revoke", "is applying, sealed", "is done")
-        .contains("handler steps=");
+      assertThat(traced).isEqualTo(new Simulation(seed, features).run());
+      traces.add(String.join("\n", lines));
+    }
+    // A repair that touches no partition tells none of a seal.
+    assertThat(traces)
+        .allMatch(it -> it.contains("handler steps="))
+        .anySatisfy(
+            it ->
+                assertThat(it)
+                    .containsSubsequence("order: Revoke", "is applying, sealed", "is done"));
   }
 }
