@@ -51,6 +51,8 @@ and reports nothing after them until the partition has dropped the rows' cells. 
 - A plan promised a refund that the repair then left. It now counts such an effect as dropped, and its money as left undone.
 - After a loss, each request that may have run before has its key erased again. Each also made the others wait for that, so a backlog drained one request to a batch (seed 7027). Those no longer wait.
 - `send` on a group of refused mails sent hers too. It now leaves hers.
+- Verdicts were blanked as soon as their actions expired, and `verify` then replayed those with blank inputs (seed 40092). They now last two days more.
+- `why` of an erasure followed a row that an earlier repair had added to it (seed 40306).
 - `verify` called a repair incomplete, since effects were closed with nobody's word. An erasure now counts as one.
 
 ## Not done

@@ -212,7 +212,9 @@ final class Erasures {
   }
 
   private boolean isDue(Order order, long horizon, long now) {
-    return order.stamp() < horizon
+    // Expired actions are stored for over a day more, and `verify` replays them with their
+    // verdicts.
+    return order.stamp() + 2 * DAY_MICROS < horizon
         && order.stamp() + order.backupMicros() + DAY_MICROS < now
         && order.partitions().stream().allMatch(it -> heard.containsKey(it) && nextFor(it) == null);
   }

@@ -76,7 +76,11 @@ final class Judge {
     if (run.writes().equals(published.run().writes().stream().map(Write::effect).toList())) {
       return null;
     }
-    RowRef first = others.isEmpty() ? published.run().writes().getLast().row() : others.first();
+    RowRef first =
+        Stream.concat(others.stream(), published.run().writes().stream().map(Write::row))
+            .filter(row -> (run.write(row) == null) != (published.run().write(row) == null))
+            .findFirst()
+            .orElseThrow();
     Position position = replayContext.action.position();
     replayContext.trigger = new Trigger.Read(replayContext.setting.partition(), first, 0, position);
     return replayContext.revision(run, null, false);
