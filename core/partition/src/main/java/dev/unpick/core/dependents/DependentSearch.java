@@ -1,17 +1,11 @@
 package dev.unpick.core.dependents;
 
-import dev.unpick.core.history.CounterMarks;
-import dev.unpick.core.history.ReadAges;
-import dev.unpick.core.history.Terms;
 import dev.unpick.core.history.WideActions;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Cells;
-import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
-import dev.unpick.model.RowRef;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Lead;
 import dev.unpick.model.api.Lead.Source;
@@ -20,20 +14,16 @@ import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
-import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -61,44 +51,6 @@ public final class DependentSearch {
 
   private record Visited(Position position, boolean left, boolean callsOnly) {}
 
-  /** Postings under a term, up to where their cells are next set. */
-  private record Span(long term, long mask, long cells, Position until, boolean left) {
-    /** The further an action is past the end, the older its look-up must be to lie within. */
-    long lookUpsAt(Position action) {
-      return mask & ReadAges.atLeast(false, action.clock() - until.clock());
-    }
-  }
-
-  private record CellsOfRow(RowRef row, long cells) {}
-
-  /** A counter, up to where it is next set. */
-  private record Counter(RowRef row, int cell, Position until) {}
-
-  /** How far all the writes that have been found could move one, and where the first is. */
-  private record Swing(Position from, long size) {
-    Swing plus(Swing other) {
-      return new Swing(Position.min(from, other.from), CounterMarks.widen(size, other.size));
-    }
-  }
-
-  /** Ranges of positions, joined where they touch. */
-  private static final class Stretches {
-    private final TreeMap<Position, Position> ends = new TreeMap<>();
-
-    Position endFrom(Position position) {
-      var around = ends.floorEntry(position);
-      return around == null ? position : Position.max(position, around.getValue());
-    }
-
-    void add(Position from, Position to) {
-      var before = ends.floorEntry(from);
-      Position start = before == null || before.getValue().isBefore(from) ? from : before.getKey();
-      Position end = endFrom(to);
-      ends.subMap(start, true, to, true).clear();
-      ends.put(start, end);
-    }
-  }
-
   private final Parts parts;
   private final Outbox outbox;
   private final WideActions actions;
@@ -108,13 +60,7 @@ public final class DependentSearch {
   private final BiConsumer<Revised, Source> visitor;
   private final Set<Visited> visited = new HashSet<>();
 
-  /** From where each span has been searched. */
-  private final Map<Span, Position> searched = new HashMap<>();
-
-  /** Where the index has only sets that no longer stand. Each earlier write would pass them all. */
-  private final Map<CellsOfRow, Stretches> unset = new HashMap<>();
-
-  private final Map<Counter, Swing> swings = new HashMap<>();
+  private final ReaderSearch readers;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Lead> outgoing = new ArrayList<>();
   private boolean hasAllSources;
@@ -141,6 +87,7 @@ public final class DependentSearch {
     this.throughClock = throughClock;
     this.sources = sources;
     this.visitor = visitor;
+    readers = new ReaderSearch(parts, this.actions, throughClock, this);
   }
 
   /** The actions of a listing, as far as a decision can change them. */
@@ -245,15 +192,19 @@ public final class DependentSearch {
 
   private SearchStep.State state() {
     long room = Math.max(LEAST_MARKS, parts.workers().memory() / BYTES_PER_MARK);
-    if (visited.size() + searched.size() + swings.size() + tasks.size() > room) {
+    if (visited.size() + readers.marks() + tasks.size() > room) {
       return SearchStep.State.FULL;
     }
     return isBusy() ? SearchStep.State.BUSY : SearchStep.State.IDLE;
   }
 
-  private void pass(Lead lead) {
+  void later(Runnable task) {
+    tasks.add(task);
+  }
+
+  void pass(Lead lead) {
     if (lead.partition() == parts.id()) {
-      tasks.add(() -> follow(lead));
+      later(() -> follow(lead));
     } else {
       outgoing.add(lead);
     }
@@ -278,28 +229,8 @@ public final class DependentSearch {
           visitWithParent(action, source);
         }
       }
-      case Lead.LookUps reads ->
-          search(
-              new Span(
-                  Terms.remote(reads.owner(), reads.row(), false),
-                  ReadAges.any(reads.cells()),
-                  reads.cells(),
-                  reads.until(),
-                  source.left()),
-              reads.from(),
-              Limits.LOOKUP_AGE_MICROS,
-              source,
-              seen -> seen.remotes().stream().anyMatch(read -> isAmong(read, reads)));
+      case Lead.LookUps reads -> readers.followLookUps(reads);
     }
-  }
-
-  private static boolean isAmong(Reads.Remote read, Lead.LookUps reads) {
-    return !read.cited()
-        && read.partition() == reads.owner()
-        && read.row().equals(reads.row())
-        && (read.mask() & reads.cells()) != 0
-        && reads.from().isBefore(read.point())
-        && !reads.until().isBefore(read.point());
   }
 
   /** One that calls a handler for several keys serves several customers. */
@@ -340,17 +271,17 @@ public final class DependentSearch {
   }
 
   private void visitLater(Position position, Source source) {
-    tasks.add(() -> visit(unlessVisited(position, source), source));
+    later(() -> visit(unlessVisited(position, source), source));
   }
 
   /** Many ways lead to one action, and reading it is most of a visit's cost. */
-  private @Nullable Revised unlessVisited(Position position, Source source) {
+  @Nullable Revised unlessVisited(Position position, Source source) {
     return visited.contains(new Visited(position, source.left(), source.callsOnly()))
         ? null
         : actions.apply(position);
   }
 
-  private void visit(@Nullable Revised action, Source source) {
+  void visit(@Nullable Revised action, Source source) {
     if (action == null) {
       return;
     }
@@ -383,13 +314,12 @@ public final class DependentSearch {
       parts
           .ruleCells()
           .changedBy(action, writes)
-          .forEach(
-              (row, cells) -> tasks.add(() -> findNextSets(row, null, cells, from, from, source)));
+          .forEach((row, cells) -> later(() -> readers.followRuleCells(row, cells, from, source)));
     } else {
       writes
           .map(Write::effect)
           .distinct()
-          .forEach(write -> tasks.add(() -> followWrite(write, from, source)));
+          .forEach(write -> later(() -> readers.followWrite(write, from, source)));
     }
   }
 
@@ -399,120 +329,5 @@ public final class DependentSearch {
         ? new Lead.LiveCall(target, source, parent, call.index())
         : new Lead.ReplayedCall(
             target, source, parent.child(call.index(), call.identity(), null).name());
-  }
-
-  private void followWrite(Write write, Position from, Source source) {
-    RowRef row = write.row();
-    findNextSets(row, write, write.setMask() | write.addMask(), from, from, source);
-    if (write.sets(0) && parts.schema().isScannable(row.table())) {
-      long term = Terms.row(Terms.range(row.table(), row.key()));
-      search(
-          new Span(
-              term, Terms.reads(Cells.EXISTENCE), Cells.EXISTENCE, Position.END, source.left()),
-          from,
-          0,
-          source,
-          seen -> seen.scans().stream().anyMatch(scan -> scan.table() == row.table()));
-    }
-  }
-
-  /**
-   * Follows each of some cells up to its next set, which comes after a position.
-   *
-   * @param write null if no guard on them matters
-   */
-  private void findNextSets(
-      RowRef row, @Nullable Write write, long cells, Position from, Position after, Source source) {
-    var cellsOfRow = new CellsOfRow(row, cells);
-    Stretches known = unset.get(cellsOfRow);
-    Position start = known == null ? after : known.endFrom(after);
-    Position next = parts.history().next(Terms.row(row), Terms.sets(cells), start);
-    if (next == null || next.clock() > throughClock) {
-      followCells(row, write, cells, from, Position.END, source);
-      return;
-    }
-    Revised setter = actions.apply(next);
-    Write later = setter == null ? null : setter.current().write(row);
-    long ended = later == null ? 0 : cells & later.setMask();
-    if (ended != 0) {
-      followCells(row, write, ended, from, next, source);
-    } else {
-      unset.computeIfAbsent(cellsOfRow, _ -> new Stretches()).add(start, next);
-    }
-    if (ended != cells) {
-      tasks.add(() -> findNextSets(row, write, cells & ~ended, from, next, source));
-    }
-  }
-
-  private void followCells(
-      RowRef row, @Nullable Write write, long cells, Position from, Position until, Source source) {
-    search(
-        new Span(Terms.row(row), Terms.reads(cells), cells, until, source.left()),
-        from,
-        0,
-        source,
-        seen ->
-            seen.rows().stream()
-                .anyMatch(read -> (read.mask() & cells) != 0 && read.row().equals(row)));
-    for (int reader : parts.readers().of(row, cells)) {
-      pass(new Lead.LookUps(reader, source, parts.id(), row, cells, from, until));
-    }
-    // An effect that is not carried out changes no value, and a guard tells of none.
-    if (write != null && source.isAction()) {
-      followGuards(write, cells, from, until, source);
-    }
-  }
-
-  private void followGuards(Write write, long cells, Position from, Position until, Source source) {
-    RowRef row = write.row();
-    for (long rest = cells & parts.schema().counters(row.table()); rest != 0; rest &= rest - 1) {
-      int cell = Cells.first(rest);
-      long swing =
-          write.sets(cell) ? Long.MAX_VALUE : Terms.gap(write.values().get(cell).count(), 0);
-      Swing all = swings.merge(new Counter(row, cell, until), new Swing(from, swing), Swing::plus);
-      long repaired = parts.history().counterMark(row).swingFrom(all.from);
-      long margins = Terms.marginsUpTo(CounterMarks.widen(all.size, repaired));
-      search(
-          new Span(Terms.guards(row, cell), margins, Cells.bit(cell), until, false),
-          all.from,
-          0,
-          source,
-          seen ->
-              seen.guards().stream()
-                  .anyMatch(guard -> guard.cell() == cell && guard.row().equals(row)));
-    }
-  }
-
-  /**
-   * Visits the readers in the part of a span that has not been searched yet.
-   *
-   * @param ageMicros how long before its action a read may have been made
-   */
-  private void search(
-      Span span, Position from, long ageMicros, Source source, Predicate<Reads> reads) {
-    Position end = searched.getOrDefault(span, span.until);
-    Position limit = Position.after(Math.min(end.clock(), throughClock - ageMicros) + ageMicros);
-    if (from.isBefore(end)
-        && searchOn(span, from, ageMicros == 0 ? Position.min(end, limit) : limit, source, reads)) {
-      searched.put(span, from);
-    }
-  }
-
-  /** Returns whether the index has anything. */
-  private boolean searchOn(
-      Span span, Position after, Position end, Source source, Predicate<Reads> reads) {
-    long mask = span.until.isBefore(after) ? span.lookUpsAt(after) : span.mask;
-    Position next = parts.history().next(span.term, mask, after);
-    if (next == null || end.isBefore(next)) {
-      return false;
-    }
-    return tasks.add(
-        () -> {
-          Revised reader = unlessVisited(next, source);
-          if (reader != null && reads.test(reader.current().reads())) {
-            visit(reader, source);
-          }
-          searchOn(span, next, end, source, reads);
-        });
   }
 }

@@ -26,7 +26,6 @@ import dev.unpick.core.live.Runner;
 import dev.unpick.core.loss.LastRestore;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.partition.SentPostings;
 import dev.unpick.core.query.Queries;
 import dev.unpick.core.recovery.CallRecovery;
 import dev.unpick.core.recovery.Recovery;
@@ -38,18 +37,8 @@ import dev.unpick.core.state.ReadSets;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
-import dev.unpick.model.api.AuditCommand;
-import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
-import dev.unpick.model.api.Control;
-import dev.unpick.model.api.ErasureCommand;
-import dev.unpick.model.api.OutboxCommand;
-import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
-import dev.unpick.model.api.ReadSetCommand;
-import dev.unpick.model.api.Reply;
-import dev.unpick.model.api.RestoreCommand;
-import dev.unpick.model.api.WebhookCommand;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
@@ -58,7 +47,6 @@ import dev.unpick.model.history.Ruling;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +79,7 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private final CodeWatch codeWatch;
   private final Backlog questions;
   private final ChangeLog changes;
-  private final ReadSets readSets;
+  private final Commands commands;
 
   public Partition(Parts parts, long now) {
     this.parts = parts;
@@ -151,10 +139,23 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
             parts.settings().retention());
     startupQueue = new StartupQueue(parts.post());
     codeWatch = new CodeWatch(parts, coordinatorClient::requestVerdict);
-    readSets = new ReadSets(parts.staging());
+    var readSets = new ReadSets(parts.staging());
     changes = new ChangeLog(parts.staging(), parts.erased());
     parts.rows().onRepaired(changes::repaired);
     queries = new Queries(parts, repairs, outbox, changes, coordinatorClient::isBlocked);
+    commands =
+        new Commands(
+            parts,
+            coordinatorClient,
+            requests,
+            inbox,
+            reported,
+            reading,
+            readSets,
+            lastRestore,
+            outbox,
+            queries,
+            questions);
   }
 
   @Override
@@ -188,7 +189,7 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
     if (!letIn(now) && !(command instanceof Query)) {
       startupQueue.hold(ticket, command, now);
     } else {
-      serve(ticket, command, now);
+      commands.serve(ticket, command, now);
     }
   }
 
@@ -196,83 +197,9 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private boolean letIn(long now) {
     boolean open = coordinatorClient.mayServe(now);
     if (open && !startupQueue.isEmpty()) {
-      startupQueue.letIn((ticket, command) -> serve(ticket, command, now));
+      startupQueue.letIn((ticket, command) -> commands.serve(ticket, command, now));
     }
     return open;
-  }
-
-  private void serve(long ticket, Command command, long now) {
-    switch (command) {
-      case Command.Write write -> requests.submit(ticket, write, inbox.mayHaveRun(write, now), now);
-      case Command.Report report -> Objects.requireNonNull(reported).submit(ticket, report, now);
-      case Command.Get get -> respond(ticket, () -> read(get, now));
-      case Command.CheckReceipt it -> respond(ticket, () -> reading.check(it.receipt()));
-      case ReadSetCommand reads ->
-          respond(ticket, () -> readSets.submit(reads, lastRestore.lineage() * 1000, now));
-      case RestoreCommand restore ->
-          respond(
-              ticket,
-              () -> lastRestore.submit(restore, show -> outbox.unsure(show.after(), show.limit())));
-      case Query query -> ask(ticket, query, now);
-      case OutboxCommand.Resolve order
-          when Caller.namesOf(order.author().principal()).stream()
-              .anyMatch(coordinatorClient::isBlocked) ->
-          respond(
-              ticket,
-              () -> Reply.refuse(Problem.REVOKED, order.author().principal() + " is revoked"));
-      case OutboxCommand.Attempted report -> {
-        OutboxCommand.Posted posted = report.posted();
-        if (posted != null) {
-          SentPostings.add(
-              parts.staging(),
-              new Posting(posted.action().position(), posted.answer(), posted.request()));
-        }
-        parts.post().respond(ticket, outbox.submit(report, now));
-      }
-      case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
-      case Command.Vouch vouch -> respond(ticket, () -> vouch.answer(coordinatorClient::isBlocked));
-      case Control _,
-          Command.ListVerdicts _,
-          Command.SaveTopology _,
-          Command.Endorse _,
-          WebhookCommand _,
-          ErasureCommand _,
-          AuditCommand _ ->
-          parts
-              .post()
-              .respond(
-                  ticket,
-                  Reply.refuse(Problem.BAD_REQUEST, "That is a command for the coordinator"));
-    }
-  }
-
-  private Reply read(Command.Get get, long now) {
-    Caller reader = get.reader();
-    if (reader != null && reader.isAmong(coordinatorClient::isBlocked)) {
-      return reader.revoked();
-    }
-    return reading.get(get, now);
-  }
-
-  private void ask(long ticket, Query query, long now) {
-    Backlog.Read read =
-        at -> {
-          respond(ticket, () -> queries.answer(query, at));
-          return 0; // It shows no more than it loads, or than is cached.
-        };
-    if (!questions.offer(ticket, read, now)) {
-      respond(ticket, () -> Reply.refuse(Problem.OVERLOADED, "Too many queries are waiting here"));
-    }
-  }
-
-  private void respond(long ticket, Supplier<Reply> read) {
-    Reply reply;
-    try {
-      reply = read.get();
-    } catch (IllegalArgumentException e) {
-      reply = Reply.refuse(Problem.BAD_REQUEST, String.valueOf(e.getMessage()));
-    }
-    parts.post().respond(ticket, reply);
   }
 
   @Override

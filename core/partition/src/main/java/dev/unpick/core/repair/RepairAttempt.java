@@ -11,18 +11,14 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Links;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.scout.Signal;
 import dev.unpick.core.state.QuotaMeter;
-import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
-import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,42 +34,9 @@ public final class RepairAttempt {
 
   private final long number;
   private final Parts parts;
-  private final MemoryBudget memoryBudget;
-  private final Register<AttemptPhase> phase;
-  private final Register<Position> frontier;
-  private final Register<Long> horizon;
+  private final AttemptParts own;
   private final QuotaMeter growth = new QuotaMeter();
-  private final FenceAdmission fenceAdmission = new FenceAdmission();
-  private final Jobs jobs;
-  private final Overtaker overtaker;
-  private final Neighbours neighbours;
-  private final Neighbours.Passed passed;
-
-  private final Rulings rulings;
-  private final Tallies tallies;
-  private final Messenger messenger;
-  private final Drafts drafts;
-  private final MissedOrders missed;
-  private final Forecasts forecasts;
-  private final OpenKeys keys;
-  private final RepairQueue queue;
-  private final Sweeps sweeps;
-  private final Requeue previews;
-  private final PatchScan patchScan;
-  private final Notices notices;
-  private final Fence fence;
-  private final Amendments amendments;
-  private final StuckCalls stuckCalls;
-  private final Redoing redoing;
-  private final Arrivals arrivals;
-  private final Scouting scouting;
-  private final Publisher publisher;
-  private final JobPicker picker;
-  private final LowMarks marks;
   private final LiveGuard guard;
-
-  /** In the order in which they get their turn. Sweeps are not among them, since jobs do those. */
-  private final List<WorkSource> sources;
 
   private boolean news = true;
   private boolean touched;
@@ -85,159 +48,67 @@ public final class RepairAttempt {
       Map<Long, RepairAttempt> open,
       OrphanedOrders orphans,
       Repairs.Host host) {
-    int space = Spaces.ofEpoch(number);
-    Staging staging = parts.staging();
     this.number = number;
     this.parts = parts;
-    phase = AttemptPhase.stored(staging, number);
-    frontier = staging.register(space, Tables.Epoch.FRONTIER, Codec.POSITION, Position.START);
-    horizon = staging.register(space, Tables.Epoch.HORIZON, Codec.NUMBER, 0L);
-    jobs = new Jobs(staging, parts.workers());
-    rulings = new Rulings(parts, space);
-    tallies = new Tallies(staging, space);
-    messenger = new Messenger(parts.post(), staging, space, number);
-    drafts = new Drafts(parts.history(), staging, number);
-    overtaker = new Overtaker(staging, space, parts.history(), drafts);
-    neighbours = new Neighbours(open, overtaker, frontier);
-    memoryBudget = new MemoryBudget(parts.settings(), parts.workers(), neighbours::memoryShares);
-    missed = new MissedOrders(parts.history(), parts.questions(), staging, space, rulings, drafts);
-    forecasts = new Forecasts(staging, space, number, outbox, tallies, rulings);
-    keys = new OpenKeys(staging, space, parts.clock(), parts.settings(), memoryBudget);
-    queue = new RepairQueue(staging, number, keys, parts.settings(), memoryBudget);
-    sweeps =
-        new Sweeps(
-            parts.history(), parts.settings(), staging, space, queue, drafts, jobs, overtaker);
-    var serials = new ReplaySerials(parts.serials(), staging, space, phase);
-    previews = Requeue.ofPreviews(parts, space, drafts, queue);
-    Requeue beforeNewFields = Requeue.forNewFields(parts, space, drafts, queue, !isApplying());
-    patchScan = new PatchScan(parts, space, rulings, queue);
-    var remote = new RemoteValues(staging.store(), space);
-    fence =
-        new Fence(parts.clock(), parts.history(), staging, space, keys, frontier, fenceAdmission);
-    var contexts = new JobContexts(parts, space, number, rulings, remote, phase, fence.seal());
-    var said =
-        new RemoteCellCache(
-            parts.history(), staging, space, number, remote, contexts, memoryBudget);
-    notices = new Notices(parts, messenger, tallies, drafts, queue, sweeps, said);
-    var signs = new ChainSigns();
-    var pace = new RunAheadWindow(parts.settings().sliceSteps());
-    var guesses = new Guesses(parts, space, queue, drafts, signs);
-    amendments = new Amendments(parts, space, signs, guesses);
-    stuckCalls = new StuckCalls(parts, amendments, rulings);
-    var handFixes = new HandFixes(parts, rulings, phase);
-    publisher =
-        new Publisher(
-            parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence, handFixes,
-            frontier);
-    var surveys = new Surveys(parts.history(), keys, queue, drafts, contexts, publisher);
-    scouting =
-        new Scouting(parts, number, guesses, surveys, signs, pace, tallies, this::queuedFrom);
-    var findings =
-        new Findings(
-            parts,
-            queue,
-            sweeps,
-            drafts,
-            tallies,
-            forecasts,
-            notices,
-            messenger,
-            scouting,
-            serials,
-            fenceAdmission,
-            rulings,
-            missed,
-            overtaker,
-            handFixes);
-    passed =
-        new Neighbours.Passed(
-            jobs,
-            keys,
-            new Collisions(parts.history(), queue.used(), rulings, drafts),
-            new Rebaser(
-                parts.history(), drafts, keys, queue, notices, messenger, findings, tallies));
-    var losses = new LossScan(parts, space, rulings, queue, messenger, notices, host);
-    var trail = new OrderTrail(parts.settings(), staging, number, drafts, messenger);
-    var recheck =
-        new Recheck(
-            parts, space, rulings, drafts, queue, messenger, notices, findings, guesses, trail,
-            horizon);
-    redoing = new Redoing(recheck, losses, trail, orphans);
-    arrivals =
-        new Arrivals(
-            parts, space, number, messenger.links(), amendments, notices, redoing, overtaker);
-    var drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher, tallies);
-    var draftSpiller =
-        new DraftSpiller(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
-    sources = List.of(previews, beforeNewFields, patchScan, redoing);
-    picker =
-        new JobPicker(
-            parts.history(),
-            parts.clock(),
-            queue,
-            scouting,
-            draftSpiller,
-            arrivals,
-            surveys,
-            publisher,
-            sweeps,
-            drafter);
-    marks =
-        new LowMarks(
-            parts.clock(), queue, sweeps, sources, scouting, amendments, arrivals, messenger);
+    own = new AttemptParts(number, parts, outbox, open, orphans, host);
     guard =
-        new LiveGuard(this, number, parts, keys, queue, notices, publisher, handFixes, frontier);
-    List.copyOf(keys.all()).forEach(queue::review);
+        new LiveGuard(
+            this,
+            number,
+            parts,
+            own.keys,
+            own.queue,
+            own.notices,
+            own.publisher,
+            own.handFixes,
+            own.frontier);
+    List.copyOf(own.keys.all()).forEach(own.queue::review);
     touched = hasTakenPart();
-  }
-
-  private void review(OpenKey key) {
-    queue.review(key);
-    publisher.review(key);
   }
 
   /** 0 until the coordinator's brief arrives. */
   public long repair() {
-    return rulings.repair();
+    return own.rulings.repair();
   }
 
   Patches patches() {
-    return rulings.patches();
+    return own.rulings.patches();
   }
 
   public @Nullable Holdings holdingsAt(Position position) {
-    return forecasts.holdingsAt(position);
+    return own.forecasts.holdingsAt(position);
   }
 
   void forecastAgain(List<Position> actions, long now) {
-    for (List<Position> some : List.of(actions, forecasts.takeRestated(parts.erased().taken()))) {
-      some.forEach(action -> news |= forecasts.again(action, drafts, now));
+    for (List<Position> some :
+        List.of(actions, own.forecasts.takeRestated(parts.erased().taken()))) {
+      some.forEach(action -> news |= own.forecasts.again(action, own.drafts, now));
     }
   }
 
   public Drafts drafts() {
-    return drafts;
+    return own.drafts;
   }
 
   Links<?> links() {
-    return messenger.links();
+    return own.messenger.links();
   }
 
   /** Whether waiting calls are to run as it has amended them. */
   boolean correctsCalls() {
-    return phase.get() == AttemptPhase.APPLYING;
+    return own.phase.get() == AttemptPhase.APPLYING;
   }
 
   Amendments amendments() {
-    return amendments;
+    return own.amendments;
   }
 
   public boolean isApplying() {
-    return phase.get().publishes();
+    return own.phase.get().publishes();
   }
 
   boolean isFinal(Position position) {
-    return position.isBefore(publisher.frontier());
+    return position.isBefore(own.publisher.frontier());
   }
 
   LiveGuard guard() {
@@ -245,24 +116,26 @@ public final class RepairAttempt {
   }
 
   Fence fence() {
-    return fence;
+    return own.fence;
   }
 
   /** Once a partition has been seen idle, only a repair message may make it active again. */
   boolean isActive() {
-    return rulings.count() == 0 || (touched && hasWork());
+    return own.rulings.count() == 0 || (touched && hasWork());
   }
 
   private boolean hasWork() {
-    return !queuedFrom().equals(Position.END)
-        || !scouting.lowMark().equals(Position.END)
-        || (isAlone() ? arrivals.isBusy() : !amendments.isEmpty() || arrivals.hasFreshNotice())
-        || keys.hasDrafts();
+    return !own.queuedFrom().equals(Position.END)
+        || !own.scouting.lowMark().equals(Position.END)
+        || (isAlone()
+            ? own.arrivals.isBusy()
+            : !own.amendments.isEmpty() || own.arrivals.hasFreshNotice())
+        || own.keys.hasDrafts();
   }
 
   /** Whether it has never had anything to do. */
   boolean isBystander() {
-    return !touched && rulings.count() > 0;
+    return !touched && own.rulings.count() > 0;
   }
 
   /** Call it whenever anything but a directive may give it work. */
@@ -272,69 +145,65 @@ public final class RepairAttempt {
 
   private boolean hasTakenPart() {
     return hasWork()
-        || arrivals.isBusy()
-        || !tallies.get().equals(Tally.EMPTY)
-        || !messenger.links().received().isEmpty()
-        || publisher.partial().outage() != null
-        || rulings.redoes()
-        || !rulings.changedPatches().isEmpty();
+        || own.arrivals.isBusy()
+        || !own.tallies.get().equals(Tally.EMPTY)
+        || !own.messenger.links().received().isEmpty()
+        || own.publisher.partial().outage() != null
+        || own.rulings.redoes()
+        || !own.rulings.changedPatches().isEmpty();
   }
 
   boolean hasNoSlips() {
-    return rulings.haveNoSlips();
-  }
-
-  private Position queuedFrom() {
-    return marks.queuedFrom();
+    return own.rulings.haveNoSlips();
   }
 
   void drive(Directive.Drive drive, Set<Integer> silent, long horizon, long now) {
     if (!isApplying()) {
-      overtaker.follow(drive.overtaking());
+      own.overtaker.follow(drive.overtaking());
     }
     if (drive.brief() != null) {
-      boolean first = rulings.count() == 0;
-      rulings.take(drive.brief(), horizon, sweeps);
-      if (rulings.count() > 0) {
-        missed.take(drive.brief().verdicts(), horizon);
-        overtaker.ordered(drive.brief().verdicts(), horizon);
+      boolean first = own.rulings.count() == 0;
+      own.rulings.take(drive.brief(), horizon, own.sweeps);
+      if (own.rulings.count() > 0) {
+        own.missed.take(drive.brief().verdicts(), horizon);
+        own.overtaker.ordered(drive.brief().verdicts(), horizon);
       }
       if (first) {
-        tallies.compareThrough(drive.comparedThrough());
-        queue.used().begin();
-        patchScan.begin(horizon);
-        this.horizon.set(horizon);
+        own.tallies.compareThrough(drive.comparedThrough());
+        own.queue.used().begin();
+        own.patchScan.begin(horizon);
+        own.horizon.set(horizon);
         Directive.Redo redo = drive.brief().redo();
         if (redo != null) {
-          redoing.begin(redo, horizon);
+          own.redoing.begin(redo, horizon);
         }
       }
       news = true;
     }
-    messenger.forget(drive.reported(), silent);
-    publisher.partial().follow(drive.outage());
-    news |= fence.seal().follow(drive);
-    scouting.allow(drive.mayGuess());
-    scouting.safeUpTo(drive.drafted());
-    news |= !drive.applying() && tallies.draftedBefore(drive.drafted());
+    own.messenger.forget(drive.reported(), silent);
+    own.publisher.partial().follow(drive.outage());
+    news |= own.fence.seal().follow(drive);
+    own.scouting.allow(drive.mayGuess());
+    own.scouting.safeUpTo(drive.drafted());
+    news |= !drive.applying() && own.tallies.draftedBefore(drive.drafted());
 
     if (drive.applying() && !isApplying()) {
-      phase.set(phase.get().to(AttemptPhase.APPLYING));
-      fence.seal().appliedBy(Math.max(parts.clock().advance(now), drive.clock()));
-      previews.begin();
+      own.phase.set(own.phase.get().to(AttemptPhase.APPLYING));
+      own.fence.seal().appliedBy(Math.max(parts.clock().advance(now), drive.clock()));
+      own.previews.begin();
       parts.questions().dropPlanned(repair());
       news = true;
     }
-    if (frontier.get().isBefore(drive.frontier())) {
-      frontier.setLazily(drive.frontier());
-      fenceAdmission.frontierMoved(now);
-      news |= arrivals.frontierAt(drive.frontier());
+    if (own.frontier.get().isBefore(drive.frontier())) {
+      own.frontier.setLazily(drive.frontier());
+      own.fenceAdmission.frontierMoved(now);
+      news |= own.arrivals.frontierAt(drive.frontier());
     }
     touched = touched || hasTakenPart();
     if (drive.applying() && (isActive() || drive.outage() != null)) {
       parts.clock().advance(drive.clock());
     }
-    fence.drive(drive, now);
+    own.fence.drive(drive, now);
   }
 
   /**
@@ -343,10 +212,10 @@ public final class RepairAttempt {
    * {@linkplain Directive.Redo redo} sees to the rest. Returns whether it is still at that.
    */
   boolean endAlone() {
-    if (!isAlone() && publisher.hasPublished() && isActive()) {
-      phase.set(phase.get().to(AttemptPhase.ENDING_ALONE));
+    if (!isAlone() && own.publisher.hasPublished() && isActive()) {
+      own.phase.set(own.phase.get().to(AttemptPhase.ENDING_ALONE));
     }
-    return (isAlone() && isActive()) || !publisher.isCommitted();
+    return (isAlone() && isActive()) || !own.publisher.isCommitted();
   }
 
   /** It overtakes, and has ended everywhere else. Returns whether it is still publishing. */
@@ -362,154 +231,158 @@ public final class RepairAttempt {
   }
 
   boolean isAlone() {
-    return phase.get() == AttemptPhase.ENDING_ALONE;
+    return own.phase.get() == AttemptPhase.ENDING_ALONE;
   }
 
   void receive(int from, Frame.Packet packet) {
     touch();
     // Its sender keeps it, and tries again.
-    if (messenger.links().arrivedBytes() <= memoryBudget.packets()) {
-      messenger.links().receive(from, packet);
+    if (own.messenger.links().arrivedBytes() <= own.memoryBudget.packets()) {
+      own.messenger.links().receive(from, packet);
     }
   }
 
   void receive(int from, Frame.Hint hint, long now) {
     touch();
     // A guess notes the real input, which an overtaker may be about to change.
-    if (!neighbours.pause(number)) {
-      scouting.receive(from, Signal.CODEC.decode(hint.signal()), now);
+    if (!own.neighbours.pause(number)) {
+      own.scouting.receive(from, Signal.CODEC.decode(hint.signal()), now);
       news = true;
     }
   }
 
   boolean awaitsHint() {
-    return scouting.isUnderway();
+    return own.scouting.isUnderway();
   }
 
   void callRan(Delivery.Lane lane) {
-    if (!amendments.isEmpty() && !isAlone()) {
-      amendments.callRan(lane);
+    if (!own.amendments.isEmpty() && !isAlone()) {
+      own.amendments.callRan(lane);
     }
   }
 
   void callsArrived() {
     if (!isAlone()) {
-      amendments.callsArrived();
+      own.amendments.callsArrived();
     }
   }
 
   void acknowledged(int by, long packet, long now) {
-    messenger.links().acknowledged(by, packet, now);
+    own.messenger.links().acknowledged(by, packet, now);
   }
 
   /** One slice. Returns whether there is more to do before the next drain. */
   boolean work(long now) {
-    jobs.releaseCommitted();
-    if (!touched || rulings.count() == 0 || growth.isFull() || neighbours.obstacle() != null) {
+    own.jobs.releaseCommitted();
+    if (!touched
+        || own.rulings.count() == 0
+        || growth.isFull()
+        || own.neighbours.obstacle() != null) {
       return false;
     }
-    if (jobs.hasFinished()) {
+    if (own.jobs.hasFinished()) {
       // A quiet partition's clock lags, and would make old notices look recent.
       parts.clock().advance(now);
       long before = parts.staging().heldBytes();
-      jobs.mergeOne(now, this::draftOn);
+      own.jobs.mergeOne(now, this::draftOn);
       growth.add(parts.staging().heldBytes() - before);
       news = true;
     }
-    if (neighbours.pause(number)) {
-      return jobs.hasFinished() && !growth.isFull();
+    if (own.neighbours.pause(number)) {
+      return own.jobs.hasFinished() && !growth.isFull();
     }
-    if (scouting.hasWork()) {
-      scouting.work(parts.settings().sliceSteps(), now);
+    if (own.scouting.hasWork()) {
+      own.scouting.work(parts.settings().sliceSteps(), now);
       news = true;
     }
-    boolean scanned = sources.stream().anyMatch(source -> source.work(picker.isFull()));
+    boolean scanned = own.sources.stream().anyMatch(source -> source.work(own.picker.isFull()));
     long held = parts.staging().heldBytes();
-    scanned |= correctsCalls() && stuckCalls.work(publisher.frontier(), now);
+    scanned |= correctsCalls() && own.stuckCalls.work(own.publisher.frontier(), now);
     growth.add(parts.staging().heldBytes() - held);
     news |= scanned;
     for (Jobs.Job job;
-        jobs.hasRoom() && (job = picker.next(frontier.get(), isAlone(), now)) != null; ) {
-      jobs.start(job, job.isUrgent() || overtakes());
+        own.jobs.hasRoom()
+            && (job = own.picker.next(own.frontier.get(), isAlone(), now)) != null; ) {
+      own.jobs.start(job, job.isUrgent() || overtakes());
     }
-    return (scanned || jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
+    return (scanned || own.jobs.hasFinished() || own.scouting.hasWork()) && !growth.isFull();
   }
 
   boolean hasBacklog() {
-    return !jobs.isIdle() && picker.hasBacklog();
+    return !own.jobs.isIdle() && own.picker.hasBacklog();
   }
 
   private void draftOn() {
-    Jobs.Job job = neighbours.pause(number) ? null : picker.nextDraft(frontier.get());
+    Jobs.Job job = own.neighbours.pause(number) ? null : own.picker.nextDraft(own.frontier.get());
     if (job != null) {
-      jobs.start(job, overtakes());
+      own.jobs.start(job, overtakes());
     }
   }
 
   boolean overtakes() {
-    return neighbours.overtakes();
+    return own.neighbours.overtakes();
   }
 
   Neighbours neighbours() {
-    return neighbours;
+    return own.neighbours;
   }
 
   Neighbours.Passed passed() {
-    return passed;
+    return own.passed;
   }
 
   /** Whether a partition has yet to be made to take part. */
   boolean mustJoin(int partition) {
-    return rulings.areLocal() && !messenger.hasWrittenTo(partition);
+    return own.rulings.areLocal() && !own.messenger.hasWrittenTo(partition);
   }
 
   /** Whether an action's outside effects must wait. */
   boolean holds(Position position) {
-    return queue.holds(position) || forecasts.has(position);
+    return own.queue.holds(position) || own.forecasts.has(position);
   }
 
   /** Whether drafting has yet to get as far as a position. */
   boolean isBehind(Position position) {
-    return !position.isBefore(queuedFrom());
+    return !position.isBefore(own.queuedFrom());
   }
 
   /** Returns whether the coordinator should hear of this epoch soon. */
   boolean flush(long now, boolean sends) {
     growth.drained();
     if (isAlone()) {
-      scouting.giveUp();
+      own.scouting.giveUp();
       Position mark = Position.min(lowMark(now), Position.before(parts.clock().read() + 1));
       driveAlone(mark, now);
     } else {
-      scouting.tick(now);
+      own.scouting.tick(now);
     }
     if (sends && !isAlone()) {
-      messenger.links().flush(now, memoryBudget.packets());
+      own.messenger.links().flush(now, own.memoryBudget.packets());
     } else {
-      messenger.links().store();
+      own.messenger.links().store();
     }
-    keys.flush();
-    news |= neighbours.compare(queue.used(), isApplying());
-    queue.flush();
-    sweeps.flush();
-    notices.flush();
-    news |= publisher.partial().takeNews();
+    own.keys.flush();
+    news |= own.neighbours.compare(own.queue.used(), isApplying());
+    own.queue.flush();
+    own.sweeps.flush();
+    own.notices.flush();
+    news |= own.publisher.partial().takeNews();
     if (news) {
-      tallies.flush();
+      own.tallies.flush();
     }
     return news;
   }
 
   /** Drops all of it but what history points into. */
   void close() {
-    jobs.close();
-    neighbours.closed(number, queue.used(), publisher.hasPublished());
+    own.jobs.close();
+    own.neighbours.closed(number, own.queue.used(), own.publisher.hasPublished());
     parts.serials().stopSharing();
     parts.questions().epochClosed(repair(), isApplying());
     parts.staging().drop(Spaces.ofEpoch(number));
     // The listing of a kept epoch counts as published, so one with only drafts must go.
-    boolean onlyNotes = isApplying() && !keys.hasDrafts() && redoing.trail().hasNotes();
-    if (publisher.hasPublished() || onlyNotes) {
+    boolean onlyNotes = isApplying() && !own.keys.hasDrafts() && own.redoing.trail().hasNotes();
+    if (own.publisher.hasPublished() || onlyNotes) {
       parts.erased().blocksKept(parts.clock().read());
       parts.history().revisions().keep(number, repair(), parts.clock().read());
     } else {
@@ -518,9 +391,10 @@ public final class RepairAttempt {
   }
 
   private Position lowMark(long now) {
-    Position lowMark = marks.ofWork(isAlone());
+    Position lowMark = own.marks.ofWork(isAlone());
     if (overtakes() && isApplying()) {
-      return neighbours.mark(isActive(), lowMark.equals(Position.END) && amendments.isEmpty());
+      return own.neighbours.mark(
+          isActive(), lowMark.equals(Position.END) && own.amendments.isEmpty());
     }
     return isApplying() && isActive()
         ? Position.min(lowMark, Position.before(parts.clock().advance(now) + 1))
@@ -528,11 +402,11 @@ public final class RepairAttempt {
   }
 
   Outage.@Nullable Survey survey(UnaryOperator<Set<Integer>> unconfirmed, long now) {
-    Outage outage = publisher.partial().outage();
+    Outage outage = own.publisher.partial().outage();
     if (outage == null) {
       return null;
     }
-    Position mark = marks.inOutage(outage.absent(), unconfirmed, now);
+    Position mark = own.marks.inOutage(outage.absent(), unconfirmed, now);
     return new Outage.Survey(outage.round(), mark, parts.flows().since(outage.since()));
   }
 
@@ -543,16 +417,18 @@ public final class RepairAttempt {
     news = false;
     return new Report.Progress(
         number,
-        rulings.count(),
+        own.rulings.count(),
         isApplying(),
         lowMark(now),
-        messenger.sent(),
-        messenger.links().received(),
-        tallies.get(),
-        publisher.isStaging(),
-        fence.seal().restsUnder(marks.ofWork(isAlone()), !amendments.addingSources().isEmpty()),
-        amendments.addingSources(),
-        publisher.partial().stage(marks::restWithout),
-        tallies.digests());
+        own.messenger.sent(),
+        own.messenger.links().received(),
+        own.tallies.get(),
+        own.publisher.isStaging(),
+        own.fence
+            .seal()
+            .restsUnder(own.marks.ofWork(isAlone()), !own.amendments.addingSources().isEmpty()),
+        own.amendments.addingSources(),
+        own.publisher.partial().stage(own.marks::restWithout),
+        own.tallies.digests());
   }
 }
