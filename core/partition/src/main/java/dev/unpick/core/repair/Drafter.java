@@ -170,7 +170,9 @@ final class Drafter {
     public boolean handBack() {
       OpenKey key = taken.getFirst().lease().key;
       Outcome outcome = outcomes.getFirst();
-      if (!first || (key.queue == null && outcome.visits.isEmpty())) {
+      if (!first
+          || (key.queue == null && outcome.visits.isEmpty())
+          || done().findings().stream().anyMatch(DraftJob::isNeededByNextJob)) {
         return false;
       }
       beginMerge();
@@ -184,6 +186,10 @@ final class Drafter {
       release(taken.getFirst(), outcome);
       handedBack = true;
       return true;
+    }
+
+    private static boolean isNeededByNextJob(Finding finding) {
+      return finding instanceof Finding.NeedsSerials || finding instanceof Finding.WroteText;
     }
 
     private int given() {
