@@ -145,3 +145,97 @@ Of 405, on cores that were several times overloaded:
 | `3773b01ce` | 38 | 36 | N16 broke before its trigger, and was right on `4cf81f8f6`. N12 passed a limit of 400 s, and then ended right |
 
 The other 121, all numbered below N116, were not run.
+
+## After 2059eb325
+
+A model that wrote none of the product ran all this, on about four crowded cores. [The patch](patches/record-check.patch) has its changes and its two new scripts.
+
+| Promise that the manual has gained | Judged by |
+|---|---|
+| A payment leaves once, though a partition and the coordinator are resumed together | `ISLAND=ord,coordinator`. Only the provider's log is judged there, and not values |
+| No status falls after a loss | A loss now excuses only its own partitions' listings |
+| Money that a person says to `send` counts towards `--max` | The rule that had failed seed 885393, unchanged |
+| A partition that a repair does not touch stays right through failovers and resumes | `PARTS` of 4 to 8 |
+| A counter is right after any number of repairs | `counters/fuzz`: adds, sets, guards, deletes and look-ups against a serial model, under kills |
+| An erased key has no row, gets no repair's step, and shows in no listing, feed, webhook or log | `erase`, amid open decisions, a plan, a racing repair and kills |
+
+**Not judged:** the date on which erased bytes are gone, how long the seal makes writes wait, `unpick upgrade`, and `verify`'s late start.
+
+| Commit | Seed | Settings | Writes | Repairs | Faults | Verdict |
+|---|---|---|---|---|---|---|
+| `2059eb325` | 275852 | The defaults | 12,641 | 271 | 23 | Right |
+| `2059eb325` | 578458 | `SHAPE=split` | 11,591 | 254 | 21 | Right |
+| `d6cb21d5d` | 905167 | `SHAPE=free` | 11,625 | 246 | 20 | Right |
+| `d4fd5697d` | 422781 | `ord` and the coordinator resumed | 7,078 | 108 | 8 | Right |
+| `a0f15ed49` | 478750 | `ord` resumed | 8,408 | 151 | 10 | Right |
+| `33df7ed72` | 56011 | `SHAPE=split PARTS=6` | 12,356 | 161 | 22 | Right |
+| `7705226f8` | 919678 | `inv` resumed, `PARTS=8` | 8,241 | 143 | 11 | Right |
+| `f6cdad122` | 873473 | The defaults | 12,392 | 231 | 18 | **Wrong, and open** |
+| `f6cdad122` | 965492 | `SHAPE=split PARTS=4` | 12,000 | 158 | 21 | Right |
+| `f6cdad122` | 749372 | `ord` resumed | 7,348 | 159 | 10 | **Wrong by the rule:** a serial number came twice |
+| `2059eb325`, `d00d9370c` | 486241, 389975 | `counters/fuzz` | 26,145, 14,039 | 112, 89 | | Right |
+| `39843130c` | 356117 | `erase` | | 13 | 2 | Wrong by the script: four steps left for erased keys, in the phase that answers `send`. By reading they were refused live effects, which the manual then allowed. `f6cdad122` leaves those |
+
+In 873473 an approved repair had reversed a fee, and still owed the new one of EUR 29.30. A reinstatement dropped that, and was stopped. The fee then left within the first repair's approval, but the take-back's cost counts it too:
+EUR 77.37, past its `--max` of 48.07. No money left unapproved. The rule is unchanged.
+
+In 749372 a leader gave number 102 to an action 8 ms before it was cut off, and its successor gave it to one that the resume then lost. The manual now names that as a limit, and says that `history-lost` lists such numbers.
+The recorder does not keep that list, so **whether it was listed is not known.** The rule is unchanged, and should come to demand it.
+
+### Fault runs and the demo
+
+| Commit | Run | Verdict |
+|---|---|---|
+| `2059eb325` | Seed 80746194305569, with CI's options | Right |
+| `2059eb325` | `--restores --rate 500 --scale 0.02`, seed 158377631504583 | Right |
+| `f6cdad122` | `--rate 500 --scale 0.02`, seed 113106589715245, 21 faults | Right |
+| `a0f15ed49` | The retail demo, from a fresh clone | Right |
+
+### Upgrades
+
+Those from 0.6.0 had the defaults. The others had 400,000 actions and 300 writes a second.
+
+| From | To | Seed | Verdict |
+|---|---|---|---|
+| 44460707 | `a7672bac1`, `33df7ed72` | 37787773, 277192362 | None. The script could not approve 0.6.0's decisions, and is mended |
+| 44460707 | `33df7ed72` | 2732511752 | **Wrong:** the oracle called 159 holds of that release wrong, as `verify` would have. Every other count was 0. Mended in `b4504f48b` |
+| 44460707 | `6d2965e0a` | 198021695 | None. Under 0.6.0 the last repair became a plan again, and the script waited for it. **So no run from 0.6.0 has been right** |
+| 63cfa9c3 | `b4504f48b` | 62011455 | Right |
+| eb0069d9 | `b4504f48b` | 11470135 | None. Under 0.4.0 a repair ended before it could be stopped |
+| eb0069d9 | `f6cdad122` | 2301115052 | **Wrong by the check:** six undone refusals got their mark from the redo. The oracle accepts that since `7d3bc31e0`. Not run again |
+| c61fad5d | `b4504f48b` | 172337280 | **Wrong:** the redo revised 137 actions a second time, with the right values. Mended in `7d3bc31e0`, and not yet seen to pass |
+| 54952cf | `b4504f48b` | 237657911 | **Wrong by the check:** three bookings that were in flight awaited a decision. That release's marks prove nothing, so the upgrade counts as a reboot. The manual and the check now say so. Not run again |
+
+### Seeds
+
+That is 4,780 fresh seeds, of the 10,000 that were asked for. Each of the three failures passes now.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `2059eb325` | 3,100, and 100 of `--losses` | 53433095141: a needless relapse, the engine's. 112641028549: [the check's](replaced-tests.md#a-second-reading-after-2059eb325) |
+| `d4fd5697d` | 40 of `--restarts` | 223831168323: the check's |
+| `d6cb21d5d`, `a0f15ed49`, `33df7ed72`, `f09d0659e`, `cade97109`, `f6cdad122` | 100 each | None |
+| `9f685bb26`, `0b5e3e1c1`; `dc50e5af8`, `d5b91b6cc` | 100 each of `--outages`; of `--payments` | None |
+| `a0f15ed49`, `7d339aa97`; `a7672bac1`, `65d49e237` | 100 each of `--overtaking`; of `--mistakes` | None |
+| `7705226f8`; `909ae7b63` | 100 of `--losses`; 40 of `--restarts` | None |
+
+### Scripts
+
+N3001 to N3010 were right. K41 was right in both cases on an idle machine, at `2059eb325`. Of the earlier ones, 74 scripts of 47 bugs were right, at commits up to `7705226f8`. They are N1 to N43 but for N14, with K10, K22, K30, K34 and K39. **88 bugs' scripts were not run,** from K9 on in their list.
+
+| Script | At first |
+|---|---|
+| N14 | Right in the 12 restores that it made in 600 s, of 15 |
+| N16 | Broke before its trigger, on a sleep of 3 s. It now waits, and was right |
+| N20, N21 | Broke, since a restart waited over 120 s for a start cache. The cache's key had included the blocks that the jars take, which grow when a copy is written back. That is mended. N20 broke once more, on a build's first cache. Then both were right |
+
+### Planted faults
+
+57 were new since 44460707, or had other lines. With `compensation-does-not-wait`, they were planted in `2059eb325`. All 46 that name a test were caught, and the simulator caught five. That includes four of the six that had not been seen caught.
+
+| Not seen caught | Seeds that it got |
+|---|---|
+| `hold-at-withheld-results`, `switch-writes-its-copy-back`, `twin-elsewhere-missed` | 27, 9 and 18 |
+| `write-spoils-a-switch` | Three. Seed 132 no longer catches it |
+| `compensation-does-not-wait` | It was stopped in a slow seed, and its output was lost |
+| `cluster/compensation-under-new-key`, `cluster/moved-booking-voided` | Not run |

@@ -436,3 +436,28 @@ The planted faults `put-row-passes-for-unchanged`, `counter-overwritten` and `sw
 |---|---|
 | `TraceTest` | It plays seeds 1 to 3. With nodes, seed 1's repairs touch no partition, so nobody is told of a seal. All three must repeat exactly, and one must show the old sequence |
 | `OrdersInForce.note` | A repair that a cut-off leader's last batches end again keeps its first place, if it is identical. Seed 54000 of `--losses` had demanded a revocation that a later reinstatement had ended |
+
+## The second reader again, up to 400effa30
+
+| Test | Verdict |
+|---|---|
+| `FailoverTest` | Stricter: 16 streams, where it allowed 150 |
+| `ReplicaThreadsTest`, `UsedCellsTest`, `PrefetchesTest` | As strict for what replaced their subjects. `PrefetchesTest` and `ReplicaThreadsTest` were read, and `UsedCellsTest` taken on its author's word |
+| `Reach`, by lanes | **A weaker promise,** which the manual states. The check excuses no more than that sentence |
+| The checks with erasures | As strict without erasures. `EffectsHappenOnce` first excused any changed effect of an erased key, and now only one that is listed as kept |
+| `OrdersInForce`, twice | Right. One counts more repairs, and the other leaves only an identical repair in its first place |
+| `Audit.onlyMarksAnEarlierUndo` | Weaker only for a form that no current release writes. **It has no test** |
+| `TraceTest` | As strict: the old sequence must still show |
+| Oracle: `Exemptions.of` | Stricter: an action that is both unsettled and on expired history is a gap |
+
+Not read: `PlansInOutagesTest`, `ForgottenNoticeTest`, `RemoteLogTest`, and the attached tests' new setup.
+
+The reader also changed these, which **nobody else has read:**
+
+| Check | Change |
+|---|---|
+| Oracle: `Trial.byValues` | An earlier release's hold stands. It had dropped the mark, and so called each wrong. `ForgedHoldsTest` failed without it |
+| `OutsideDecisions` | Weaker after an upgrade from 0.3.0 only, which counts as a reboot of all machines. The manual now says so |
+| `lab/upgrade/run` | It approves a decision's repair, as 0.6.0 demands |
+| The record check | A loss excuses only the statuses of its own partitions, unless the coordinator is lost. After one, an effect may have a second line |
+| Script N16 | It waits for its two first payments, where it slept for 3 s. What it demands in the end is the same |
