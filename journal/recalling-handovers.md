@@ -10,7 +10,7 @@ A repair moves a booking from an action in one partition to an action in another
 | The taker | Its redo found a booking missing, a person said that nothing had been sent for it, and a second one was made |
 | The taker, with its action | The booking stood for good, and nobody had it on record |
 
-Only the first was known (`MovedEffectsTest.aBookingWhoseGiverHasLostTheHandoverIsNotVoided`). The old test of all forty cuts stopped before anybody answered.
+Only the first was known (`LostMoveTest.aBookingWhoseGiverHasLostTheHandoverIsNotVoided`). The old test of all forty cuts stopped before anybody answered.
 
 ## The rule
 
@@ -36,7 +36,7 @@ One more put on each side of a move, in rounds that several partitions share. It
 
 ## Moves that an earlier release made
 
-Release 0.6.0 logged nothing, so a resume to before one of its moves had the first two problems: 20 of the 40 cuts of `MovedEffectsTest.alsoIfReleaseSixMadeTheMove_whichLoggedNone` failed.
+Release 0.6.0 logged nothing, so a resume to before one of its moves had the first two problems: 20 of the 40 cuts of `LostMoveTest.alsoIfReleaseSixMadeTheMove_whichLoggedNone` failed.
 Its entries show enough. A giver has a note of where each key went. A taker holds a key that names another effect, though not who gave it or when. So it claims the key as of the last pass that its partition had netted at the upgrade.
 A stale replica's claim is then earlier than the true holder's, and any logged move is later than both.
 

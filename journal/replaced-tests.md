@@ -29,7 +29,7 @@ Of 20 objections, 15 were met. Those in bold are open, in whole or in part.
 | `CorrectOnceTest` | A forgotten decision holds its effects, and can be answered | As strict. Lapses broke the brief |
 | `LapseTest` | The same. The case of a forgotten plan of amendments is gone | The old one was wrong. Dropped checks of the invoices, a restart and the warning's end are back |
 | `LapsedStepsTest` | The right payment can still be sent after 39 days | The old one was wrong. The new one passed a doubled payment, and now demands the exact list |
-| `PeoplesWordsTest`, `MovedEffectsTest` | After a loss a giver waits for its taker. An expected failure passes | Stricter |
+| `PeoplesWordsTest`, `LostMoveTest` | After a loss a giver waits for its taker. An expected failure passes | Stricter |
 | `MoneyTest` | The sum left equals the debt | Stricter. The old figure left out a payment |
 | `OutdatedPlansTest`, `RepairQuestionTest` | A plan holds a new charge. Revoking an operator raises `orders-stand` | As strict |
 | `OrderLawsTest`, `TakenBackOrdersTest` | After a stop they approve whatever asks | The same final values. They now also require that the take-back has passed its limit |
@@ -258,7 +258,7 @@ It ran nothing. Cases that were only added, and helpers that only moved, are lef
 |---|---|---|
 | `EarlierOrdersTest.aRebookingEndsOnly…`, the oracle's `Orders` | Two cases replace it: a person's undo stays, and that after a void ends | Stricter. The old case and rule demanded K311. The stores are forged, as before |
 | `HistoryChoiceTest.aWinnerThatServesIsLeftAlone` | That winner is resumed too | As strict: the exact orders. The old case demanded N2611 |
-| `RelapseTest.norDoesAStopAfter…` | An expected failure passes, with a second cap and a check of the payments | Stricter. Related stories are new expected failures, one of them caused by the fix (N2505) |
+| `RelapseTakeBackTest.norDoesAStopAfter…` | An expected failure passes, with a second cap and a check of the payments | Stricter. Related stories are new expected failures, one of them caused by the fix (N2505) |
 | `CitationsTest.anEarlierReadThatHasExpired…` | The read goes only once the caller was told | Stricter. The old case demanded N2631 |
 | `UntrustedPlaceTest.aChainThatAnotherOverlaps…` | The resume's lineage is its time, where it was 1 | The same assertions. Real nodes number it that way |
 | `SessionsAndLocksTest.aRemovalTakesMoreTables…` | Also with deferrable keys, whose own triggers may stay if enabled | Stricter |
@@ -307,7 +307,7 @@ A model that wrote none of them read the changes from 44460707 to c9a8163f3 agai
 | `RestoreRun` | Needless approvals and discarded repairs are errors | Stricter. That closes "nothing checks why it was discarded" |
 | `LimitsHold`, `FixesByHandAreListed`, `MovesArePermitted`, `CellsSwitchWhole` | Each excuse is narrowed | Stricter. They close three objections above |
 | `RelapsesAreCounted` | The oracle judges each hold. This checks the record of withheld repairs | Stricter. **`checkKept` passes over a revision that the engine marks `replacesWithheld`,** so there only the oracle judges |
-| `RelapseTest.norIfThatOtherRepairWasPlannedFirst` | It demands 999, where the expected failure demanded 300 | Right by the rule of released results, and checked on the card |
+| `RelapseTakeBackTest.norIfThatOtherRepairWasPlannedFirst` | It demands 999, where the expected failure demanded 300 | Right by the rule of released results, and checked on the card |
 | `UndoneRejectionTest` | An error for this release's records | Stricter |
 | `CallsInAnOutageTest.aFactBehindAWaitingCall…` | It demands the repaired value and `facts-recorded` | **A weaker promise:** that fact changes first, and is asked about afterwards |
 | `OutageSealTest` | It demands the refusal, and the retry | Stricter. An edit of the same row must go through |

@@ -6,4 +6,4 @@
 
 **Fix.** The giver keeps a copy, and asks along the moves of its key until it has an answer. If nobody holds the key, it takes the copy back as `maybe-sent`. Of several givers only the last does, so no payment is asked about twice.
 
-**Test.** `MovedEffectsTest.aBookingWhoseTakerIsLostIsStillAskedAbout`. One case of `PeoplesWordsTest` demanded that the giver stop waiting, and was replaced.
+**Test.** `LostMoveTest.aBookingWhoseTakerIsLostIsStillAskedAbout`. One case of `PeoplesWordsTest` demanded that the giver stop waiting, and was replaced.

@@ -23,4 +23,4 @@ The simulator found one more, with no loss at all: a leader that held its repair
 
 **Wrong guess.** That a redo of several repairs must give the same rows as the repairs did. It differs where an action is in question.
 
-**Tests.** `LostRepairTest`, `SetbackTest`, and `CoordinatorGoesBackTest.aLostRepairIsDoneAgainWhereAPartitionHasLostItToo`.
+**Tests.** `LostRepairTest`, `LostRepairEffectsTest`, `SetbackTest`, and `CoordinatorGoesBackTest.aLostRepairIsDoneAgainWhereAPartitionHasLostItToo`.

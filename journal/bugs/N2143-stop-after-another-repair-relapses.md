@@ -8,4 +8,4 @@
   The oracle lets a hold pass over the repairs between a stopped one and its take-back, and so does `RelapsesAreCounted`.
 - **Not taken.** To leave out every repair in between would forget what those had put right. To look behind all of them would ask again about a relapse that was accepted meanwhile.
 - **Cost.** The held results can lack what the middle repair had changed. If the stopped repair never revised the action, "after" goes by the repairs' numbers, so a middle repair that was planned before the stopped one is not looked behind. That is [N2505](N2505-stop-goes-by-repair-numbers.md).
-- **Tests.** `RelapseTest.norDoesAStopAfterAnotherRepairHasTouchedTheAction` and `norIfOnlyThatOtherRepairHasTouchedIt`, seen to fail. `aStopLeavesARelapseThatWasAcceptedMeanwhile` guards the other side. Three real nodes then held the right price.
+- **Tests.** `RelapseTakeBackTest.norDoesAStopAfterAnotherRepairHasTouchedTheAction` and `norIfOnlyThatOtherRepairHasTouchedIt`, seen to fail. `aStopLeavesARelapseThatWasAcceptedMeanwhile` guards the other side. Three real nodes then held the right price.

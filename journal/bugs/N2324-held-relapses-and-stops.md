@@ -8,4 +8,4 @@ Found on real nodes in an outside check of the fix for [K203](K203-a-revoked-val
 | Held results that were kept went back to the revoked price after two stops, or to nothing after a reinstatement | The search for the last revision passed over kept ones, and came to a stopped repair's | A keep of held results holds whenever its values come back, whatever came in between |
 | Two waiting repairs were stopped, and a relapse was published that nobody had accepted | Each take-back left out only its own repair's revisions | It also leaves out those that were taken back while its repair waited |
 
-**Tests.** `RelapseTest.aStopTakesAnAcceptanceBack`, `twoRepairsThatAreBothStoppedAcceptNothing` and `aKeepOfHeldResultsOutlastsAnOrderThatIsTakenBack`, which were seen to fail.
+**Tests.** `RelapseTakeBackTest.aStopTakesAnAcceptanceBack`, `twoRepairsThatAreBothStoppedAcceptNothing` and `aKeepOfHeldResultsOutlastsAnOrderThatIsTakenBack`, which were seen to fail.

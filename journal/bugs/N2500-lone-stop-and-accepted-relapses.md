@@ -4,4 +4,4 @@
 - **How it showed.** Two operators had applied a repair, and one stopped it while its relapses were being published. Its record said that its effects wait, and the revoked price was charged again.
 - **Cause.** Those payments are the follow-up's claims. `Accounts` held claims back only for a repair that was really being stopped.
 - **Fix.** They also wait while the repair is withheld with a stop that no approval has answered.
-- **Test.** `RelapseTest.oneOfTwoApproversCanWithholdWhatAnAcceptedRelapsePays`, seen to fail.
+- **Test.** `RelapseTakeBackTest.oneOfTwoApproversCanWithholdWhatAnAcceptedRelapsePays`, seen to fail.

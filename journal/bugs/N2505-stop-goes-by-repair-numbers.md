@@ -9,4 +9,4 @@
 - **Tried, and failed.** To look behind every revision, whatever its number, mends the first case. It also makes the second happen with no early plan: 300 instead of 999 in `aStopBringsBackNoResultsThatWereReplacedBeforeItsRepair`.
   By reading, the partition's own epochs do not tell either: it keeps none of a repair that published nothing there.
 - **What would fix it.** The coordinator knows the order, and could name the repairs that came between in `Directive.Brief`. That is a stored format, which was closed to changes by then.
-- **Tests.** `RelapseTest.norIfThatOtherRepairWasPlannedFirst` and `norIfItsRepairWasPlannedBeforeThat`, which were expected to fail.
+- **Tests.** `RelapseTakeBackTest.norIfThatOtherRepairWasPlannedFirst` and `norIfItsRepairWasPlannedBeforeThat`, which were expected to fail.

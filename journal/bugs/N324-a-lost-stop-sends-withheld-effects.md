@@ -8,4 +8,4 @@
 
 **Fix.** While a redo is under way, a partition goes on withholding what it reports as withheld.
 
-**Test.** `LostRepairTest.norIfTheStopIsWhatWasLost`.
+**Test.** `LostRepairEffectsTest.norIfTheStopIsWhatWasLost`.

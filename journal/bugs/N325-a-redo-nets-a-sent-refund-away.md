@@ -15,6 +15,6 @@ right, but the charge never left, and nobody was asked.
 since a question needs an action. The whole fix would redo each repair by itself, with the peers that are ahead answering as of that repair. That needs their past values and the past revocations,
 and would move the work since the resume back and forth.
 
-**Test.** `LostRepairTest.aVoidThatLeftBetweenTwoLostRepairsIsAskedAbout_andMadeUpFor`, and the two after it. `andOneBetweenTwoAmendments` is expected to fail.
+**Test.** `LostRepairEffectsTest.aVoidThatLeftBetweenTwoLostRepairsIsAskedAbout`, and the two after it. `andOneBetweenTwoAmendments` is expected to fail.
 
 **Closed in 0.5.0.** What was left of this now [goes to a person](../a-loss-is-a-question.md).

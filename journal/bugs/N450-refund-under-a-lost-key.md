@@ -6,4 +6,4 @@
 
 **Cause and fix.** Those of [N325](N325-a-redo-nets-a-sent-refund-away.md). The answers to the probe's questions count the lost steps, so later keys are new.
 
-**Test.** `LostRepairTest.aLaterRevocationVoidsTheBookingThatALostReinstatementHadMade`.
+**Test.** `LostRepairEffectsTest.aLaterRevocationVoidsTheBookingThatALostReinstatementHadMade`.

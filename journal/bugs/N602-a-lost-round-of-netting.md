@@ -9,4 +9,4 @@ had once taken, or voided the booking that its peer had taken over.
 
 **Fix.** The service's partitions [give those rounds up](../going-back-in-time.md#repairs), and ask about the effects that are not right yet.
 
-**Test.** `MovedEffectsTest.aPartitionThatLosesItsPartOfAMoveAsksOrGetsItRight_andLaterMovesWork`.
+**Test.** `LostMoveTest.aPartitionThatLosesItsPartOfAMoveAsksOrGetsItRight_andLaterMovesWork`.

@@ -8,4 +8,4 @@
 
 **Fix.** A lost reinstatement that follows another lost repair adds a revocation of all that its principal did. If the real one was narrower, some questions are needless.
 
-**Test.** `LostRepairTest.soIsOneThatALostReinstatementChangedBackFromAnotherRepairsValue`.
+**Test.** `LostRepairEffectsTest.soIsOneThatALostReinstatementChangedBackFromAnotherRepairsValue`.

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 
 /** A shop whose database has rules, and sends its bills to a service. */
 abstract class WithRules extends OnPostgres {
+  static final String BAD_TEA = ShopSql.triplePrice("tea");
   static final String CATALOGUE = "insert into items values ('tea', 100, 99), ('jam', 50, 99);";
 
   void open() throws Exception {
