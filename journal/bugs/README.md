@@ -670,6 +670,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 
 ## Replicas, disks and moves
 
+- [A resume that was ordered twice forked its group](repeated-resume-forks-a-group.md)
 - [N1: One lost disk during a move founded the group anew](N1-lost-disk-in-a-move.md)
 - [N2: A wiped replica elected a lagging one](N2-wiped-replica-elects-a-laggard.md)
 - [N3: An old folder at its earlier path was trusted](N3-old-folder-is-trusted.md)

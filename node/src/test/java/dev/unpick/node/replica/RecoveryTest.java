@@ -413,6 +413,9 @@ class RecoveryTest {
       assertThatThrownBy(() -> operator.resumeWithout(0, Set.of("b", "c"), false).join())
           .hasMessageContaining("b is not gone");
       operator.resumeWithout(0, Set.of("c"), false).join();
+      assertThatThrownBy(() -> operator.resumeWithout(0, Set.of("c"), false).join())
+          .as("a repeat, during the election")
+          .hasMessageContaining("nothing is halted");
       assertThat(cluster.add(0)).isEqualTo(2);
     }
   }

@@ -24,6 +24,10 @@ final class Elections {
   /** How long a candidate waits for votes. A slow disk must fit in. */
   private static final int ROUND_TICKS = 10;
 
+  /** By then a vote has lapsed, or its winner has been heard. */
+  private static final int VOTE_TICKS =
+      RaftGroup.VOTE_LIFETIME_MILLIS / RaftGroup.TICK_MILLIS + SILENT_TICKS;
+
   private static final int EAGER_MILLIS = 10;
 
   /** Members take turns, so that votes are rarely split. */
@@ -41,6 +45,7 @@ final class Elections {
   private final Applier applier;
   private int quietTicks = SILENT_TICKS - FIRST_TICKS;
   private boolean eager;
+  private int voteTicksLeft;
 
   /** Only the attempt that was planned last is made. */
   private long attempts;
@@ -63,6 +68,7 @@ final class Elections {
   }
 
   void tick() {
+    voteTicksLeft = Math.max(0, voteTicksLeft - 1);
     if (consensus.leads() && writes.isHung() && consensus.members().voters().size() > 1) {
       // Its heartbeats would keep the others from electing one that can save.
       consensus.stepDown();
@@ -71,6 +77,11 @@ final class Elections {
     } else if (!eager && ++quietTicks >= (consensus.isCandidate() ? ROUND_TICKS : SILENT_TICKS)) {
       suspect();
     }
+  }
+
+  /** Whether a vote of this replica's may have made a leader that has yet to send it an entry. */
+  boolean mayHaveElected() {
+    return voteTicksLeft > 0 && consensus.last().term() < consensus.term();
   }
 
   /** This replica has heard from a leader, or an election is under way. */
@@ -145,6 +156,7 @@ final class Elections {
         attemptAfter(vote.granted() ? RETRY_MILLIS : 0);
       }
     } else if (vote.granted()) {
+      voteTicksLeft = VOTE_TICKS;
       reassure();
       consensus.node().leaderHeartbeatReceived();
     } else if (isCandidateIn(ask.term())

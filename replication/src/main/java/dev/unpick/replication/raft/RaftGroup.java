@@ -130,7 +130,16 @@ final class RaftGroup implements ReplicatedLog {
             this::describe);
     resuming =
         new Resuming(
-            name, host.self(), lock, gate, prover, consensus, membership, snapshotter, writes);
+            name,
+            host.self(),
+            lock,
+            gate,
+            prover,
+            consensus,
+            elections,
+            membership,
+            snapshotter,
+            writes);
     requests =
         new PeerRequests(
             lock,

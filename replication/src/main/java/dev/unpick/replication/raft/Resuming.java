@@ -16,6 +16,7 @@ record Resuming(
     DiskGate gate,
     DiskProver prover,
     Consensus consensus,
+    Elections elections,
     Membership membership,
     Snapshotter snapshotter,
     WriteQueue writes) {
@@ -64,9 +65,14 @@ record Resuming(
     return order.last().index() == 0 && !order.members().contains(self);
   }
 
+  /**
+   * A new leader would refuse the order, and be left out with its first entry. So the survivor that
+   * is told first also refuses it if it may have elected one.
+   */
   private boolean hasMovedOn(Resumption order) {
     Position last = consensus.last();
     return consensus.leads()
+        || (order.survivors().getFirst().equals(self) && elections.mayHaveElected())
         || !order.last().reaches(last)
         || (last.index() > 0 && gate.lineage() != order.from());
   }

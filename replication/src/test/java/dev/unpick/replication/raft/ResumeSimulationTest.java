@@ -1,8 +1,10 @@
 package dev.unpick.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.replication.LogStatus.Disk;
+import dev.unpick.replication.Resumption;
 import dev.unpick.replication.disk.OriginalFile;
 import dev.unpick.replication.raft.SimulatedCluster.Replica;
 import java.io.IOException;
@@ -103,6 +105,44 @@ class ResumeSimulationTest extends SimulatedGroup {
     cluster.tell(names("b"), log -> log.resume(order));
     write(1);
     assertThat(leader().state).hasSize(2);
+  }
+
+  /** The operator's client has timed out, and its second order has seen no leader yet. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aRepeatedResumeThatMeetsTheElectionOfTheFirstForksNothing(long seed) throws IOException {
+    found(seed);
+    for (String name : names("abc")) {
+      cluster.cutPower(name);
+    }
+    start("ab", "abc");
+    network.runFor(500);
+    network.cut.add(names("ab"));
+    cluster.resume(0);
+    var seen = cluster.fork().census().resumption(network.now());
+    network.cut.clear();
+    var a = cluster.replicas.get("a").log;
+    var b = cluster.replicas.get("b").log;
+    for (int millis = 0; millis < 30_000 && !a.status().leads() && !b.status().leads(); millis++) {
+      network.runFor(1);
+    }
+    List<String> followerFirst = names(a.status().leads() ? "ba" : "ab");
+    var again =
+        new Resumption(
+            seen.from(),
+            seen.lineage(),
+            seen.term(),
+            seen.last(),
+            seen.members(),
+            followerFirst,
+            false,
+            0);
+
+    assertThatThrownBy(() -> cluster.tell(followerFirst, log -> log.resume(again)))
+        .hasMessageContaining("has moved on");
+
+    write(1);
+    assertThat(cluster.fork().sides()).hasSize(1);
   }
 
   @Test
