@@ -49,6 +49,19 @@ That was one case of a kind: a forecast was made once, from an entry that goes o
 The first test of this had a fault of its own. It jumped the clock, so the receiver's answer had not arrived when it looked, and it would have "still broken" after any fix.
 `StepsAreAsShown` covers sales that met a busy provider again.
 
+### A take-back counted another repair's step
+
+The record check found it (seed 873473). A repair had reversed a fee and had yet to send the new one. A second dropped that send and was stopped, and its take-back brought it back.
+The send left on the first repair's claim, rightly. But the take-back counted from the receiver too, and showed EUR 77.37 under a limit of 48.07, which was all that its approval let go.
+
+| Option (argued) | |
+|---|---|
+| Charge the step to the take-back | A stop would hold up what an earlier repair was allowed, and half of a move would be paid twice. |
+| No repair counts a step that another pays for | A plan would hide money that its approval sets moving. Its limit is checked against its sum, so the two agree already. |
+| A stop's take-back does not count it | Chosen. The forecast asks the function that names a step's payer. Claims are untouched, and they alone let a take-back's money go. |
+
+`PermitsTest.aTakeBackDoesNotCountWhatAnEarlierRepairHasYetToSend` showed EUR 1 before. Until that step has left, both repairs still list it as pending and as still to go.
+
 ## Kept
 
 The summary had a count of kept actions, but only for the repair that had asked, and only as a footnote. It is now a status, so listings, exports and `verify` have it without code of their own. An effect that a person leaves standing has it too.

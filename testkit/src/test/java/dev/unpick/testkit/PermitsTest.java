@@ -360,6 +360,41 @@ final class PermitsTest {
     assertThat(shop.cents(shop.charge)).containsExactly(900L, -800L);
   }
 
+  /** The first repair has reversed 900, and has yet to send 100. The stopped one drops that. */
+  @Test
+  void aTakeBackDoesNotCountWhatAnEarlierRepairHasYetToSend() {
+    shop.item("tea", "EUR", 0);
+    unpick.as("clerk").set(shop.price, "tea", 100L);
+    unpick.as("bot").set(shop.price, "tea", 900L);
+    shop.buy("ann", "tea", "transfer");
+    unpick
+        .receivers()
+        .behave(
+            shop.transfer,
+            it ->
+                it.payload().contains("-900")
+                    ? Outcome.done("")
+                    : Outcome.notSent("Busy", 1_000_000));
+    RepairView first = shop.apply("olga", unpick.plan("bot"), 1L, euros(8));
+    shop.item("cake", "EUR", 100);
+    unpick.as("clerk").set(shop.price, "cake", 200L);
+    shop.buy("bob", "cake", "charge");
+    RepairView second = shop.apply("olga", revocation("clerk", false), 0L, euros(0));
+
+    unpick.order(new Control.Stop(unpick.author(), second.id()));
+    shop.runFor(10);
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.done(""));
+    shop.runFor(120);
+
+    assertThat(shop.cents(shop.transfer)).containsExactly(900L, -900L, 100L);
+    assertThat(shop.cents(shop.charge)).containsExactly(200L);
+    assertThat(unpick.show(first).money().get("EUR").gross()).isEqualByComparingTo("8");
+    RepairView takeBack = unpick.order(new Control.Show(3));
+    assertThat(takeBack.settled()).isTrue();
+    assertThat(takeBack.next().toApprove()).isEqualTo(RepairView.Total.NONE);
+    assertThat(shop.operator("olga").cost(3).kinds()).isEmpty();
+  }
+
   @Test
   void whatWaitsForARaisedLimitIsListed() {
     var other = new Purchases();

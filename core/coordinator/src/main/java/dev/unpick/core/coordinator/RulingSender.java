@@ -105,7 +105,8 @@ final class RulingSender {
                 source.id,
                 losses),
         relapsesIn(partition),
-        withheld());
+        withheld(),
+        repair.kind == Repair.Kind.TAKE_BACK ? repair.payer : null);
   }
 
   private List<Ruling> relapsesIn(int partition) {

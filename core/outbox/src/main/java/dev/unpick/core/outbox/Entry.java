@@ -282,10 +282,9 @@ final class Entry {
    * its way to the same goal has paid already.
    */
   long payer() {
-    for (Listing listing : listings) {
-      if (listing.status == Status.PENDING && Objects.equals(listing.right, wanted)) {
-        return listing.repair;
-      }
+    long pursuer = pursuerOf(wanted);
+    if (pursuer != 0) {
+      return pursuer;
     }
     // What a later repair has handed to an effect without listing it is taken back on its account.
     boolean wasHanded =
@@ -294,6 +293,16 @@ final class Entry {
       return listings.getLast().repair();
     }
     return transfers.repair() == 0 ? causedBy : transfers.repair();
+  }
+
+  /** The first repair that is still on its way to a goal, or 0. */
+  long pursuerOf(Run.@Nullable Effect goal) {
+    for (Listing listing : listings) {
+      if (listing.status == Status.PENDING && Objects.equals(listing.right, goal)) {
+        return listing.repair;
+      }
+    }
+    return 0;
   }
 
   /** Nothing is left wrong any more, if it is right. */

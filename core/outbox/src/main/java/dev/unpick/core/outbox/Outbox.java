@@ -290,6 +290,12 @@ public final class Outbox {
     return changes.heldNext(id(action, name), recorded, after);
   }
 
+  /** See {@link Entry#pursuerOf}. */
+  public long pursuerOf(Position action, String name, Run.@Nullable Effect goal) {
+    Entry entry = store.find(id(action, name));
+    return entry == null ? 0 : entry.pursuerOf(goal);
+  }
+
   /**
    * The input of a result that {@link Host#runResult} asked for, as the code that has become active
    * since takes it. Null if its answer is no longer the effect's.

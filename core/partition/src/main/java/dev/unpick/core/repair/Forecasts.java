@@ -33,6 +33,7 @@ final class Forecasts {
   static final Codec<List<Forecast>> CODEC = new Codec<>(Forecasts::write, Forecasts::read);
 
   private static final int PAGE = 256;
+  private static final Tally.Outside NO_STEP = new Tally.Outside(1, 0, 0, 0);
 
   private final StateTable<Position, List<Forecast>> stored;
   private final StateTable<Position, Map<String, Sum>> money;
@@ -140,9 +141,13 @@ final class Forecasts {
         (before, after) -> {
           Run.Effect either = Objects.requireNonNull(before == null ? after : before);
           outbox.drafted(position, either.name(), rulings.repair());
-          forecasts.add(new Forecast(either.kind(), outbox.forecast(action, before, after, now)));
+          Tally.Outside fate = outbox.forecast(action, before, after, now);
+          boolean isFreed =
+              fate.awaitingDecision() == 0 && onlyFrees(position, either.name(), after);
+          forecasts.add(new Forecast(either.kind(), isFreed ? NO_STEP : fate));
           tallies.count(forecasts.getLast(), 1);
-          Run.Effect held = outbox.heldNext(position, either.name(), before, after);
+          Run.Effect held =
+              isFreed ? after : outbox.heldNext(position, either.name(), before, after);
           amounts.add(outbox.balances().between(position, held, after));
           if (!Objects.equals(held, before)
               && !amounts.getLast().equals(outbox.balances().between(position, before, after))) {
@@ -159,6 +164,16 @@ final class Forecasts {
     }
     recount(position, earlier.isEmpty() ? null : money.get(position), Sum.byName(amounts.stream()));
     return forecasts;
+  }
+
+  /**
+   * Whether a take-back brings back a goal that another repair is still on its way to, and pays
+   * for. A plan counts that too, since its approver must see all that would move.
+   */
+  private boolean onlyFrees(Position position, String name, Run.@Nullable Effect after) {
+    Long stopped = rulings.stopped();
+    long payer = stopped == null ? 0 : outbox.pursuerOf(position, name, after);
+    return payer != 0 && payer != rulings.repair() && !Objects.equals(payer, stopped);
   }
 
   private void recount(Position position, @Nullable Map<String, Sum> old, Map<String, Sum> fresh) {

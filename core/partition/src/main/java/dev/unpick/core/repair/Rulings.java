@@ -77,7 +77,7 @@ final class Rulings {
             Tables.Epoch.BRIEF,
             Codec.json(Directive.Brief.class),
             new Directive.Brief(
-                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null, null));
+                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null, null, null));
     verdicts = staging.table(space, Tables.Epoch.VERDICTS, Keys::of, HistoryCodec.VERDICTS);
     verdictCount = staging.register(space, Tables.Epoch.VERDICT_COUNT, Codec.NUMBER, 0L);
     index();
@@ -85,6 +85,11 @@ final class Rulings {
 
   long repair() {
     return brief.get().repair();
+  }
+
+  /** See {@link Directive.Brief}. */
+  @Nullable Long stopped() {
+    return brief.get().stopped();
   }
 
   boolean redoes() {
@@ -153,7 +158,8 @@ final class Rulings {
             next.patches(),
             next.redo(),
             next.onRepairs(),
-            next.withheld()));
+            next.withheld(),
+            next.stopped()));
     index();
   }
 

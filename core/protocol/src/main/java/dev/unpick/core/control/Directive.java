@@ -189,6 +189,7 @@ public record Directive(
    * @param redo null unless it also does earlier repairs again, whose rulings then come first
    * @param onRepairs the rulings on this partition's relapses. Null for none
    * @param withheld the repairs whose results no receiver may get yet. Release 0.6.0 stored none
+   * @param stopped the repair whose stop it carries out, if any
    */
   @JsonIgnoreProperties({
     "takenBack",
@@ -207,7 +208,8 @@ public record Directive(
       @Nullable List<Ruling> patches,
       @Nullable Redo redo,
       @Nullable List<Ruling> onRepairs,
-      @Nullable List<Long> withheld) {
+      @Nullable List<Long> withheld,
+      @Nullable Long stopped) {
     public int first() {
       return from == null ? 0 : from;
     }
