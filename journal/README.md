@@ -145,31 +145,39 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [A call that the replay adds behind a waiting call](added-calls-and-the-seal.md)
 - [An outbox entry's parts](an-entrys-parts.md)
 - [After a loss, ask what the receiver holds](ask-what-the-receiver-holds.md)
+- [Merges, notices and what the collector copies](cheaper-merges.md)
 - [What a restart costs](cheaper-restarts.md)
 - [Upgrading by one coordinated restart](coordinated-restart.md)
+- [The coordinator deals with nodes](dealing-with-nodes.md)
 - [Doubt in a shared task](doubt-in-a-shared-task.md)
 - [Where an attached database's record can mean two things](doubts-in-attached-databases.md)
 - [What compensations wait for](draining-compensations.md)
 - [What becomes of a repair that is open at an upgrade](earlier-releases-open-repairs.md)
 - [A leader that may have missed something sends nothing](effect-gate.md)
+- [Erasure](erasure.md)
 - [Failures are found by node](failures-by-node.md)
 - [A lost repair that had begun to publish is finished](finishing-a-lost-repair.md)
 - [Guarding what has switched in an outage](guarding-a-switch.md)
 - [History in slices](history-in-slices.md)
 - [Holding only at released results](holding-at-released-results.md)
 - [Attaching without a superuser](hosted-databases.md)
+- [One hot key](hot-keys.md)
 - [Large repairs](large-repairs.md)
 - [The log says how far a backup goes](late-and-damaged-objects.md)
 - [A lineage in positions](lineage-in-positions.md)
 - [The engine's modules, and tests that run side by side](modules-and-quick-tests.md)
+- [Needless relapses](needless-relapses.md)
 - [Nobody needs to be up together](nobody-up-together.md)
 - [One source for a repair's figures](one-source-for-figures.md)
 - [Only `deploy` changes what a deployed cluster runs](only-deploy-changes-jars.md)
+- [Other shapes of damage had become slower](other-damage-since-0.6.0.md)
 - [An overloaded source of look-ups](overloaded-look-ups.md)
+- [Peak season, with a coordinator that deals with nodes](peak-season-by-node.md)
 - [People's names and sessions](people-and-their-sessions.md)
 - [Both sides log a handover](recalling-handovers.md)
 - [Refusing what can mean two things](refusing-what-can-mean-two-things.md)
 - [Resuming from a leader that had been replaced](resuming-from-a-replaced-leader.md)
 - [Two seeds that were right, but slow](slow-seeds.md)
+- [Pacers that follow the moment, not the past](tails-of-live-writes.md)
 - [Routine upkeep of an attached database](upkeep-of-attached-databases.md)
 - [What replicas cannot know](what-replicas-cannot-know.md)
