@@ -170,19 +170,22 @@ A model that wrote none of the product ran all this, on about four crowded cores
 | `a0f15ed49` | 478750 | `ord` resumed | 8,408 | 151 | 10 | Right |
 | `33df7ed72` | 56011 | `SHAPE=split PARTS=6` | 12,356 | 161 | 22 | Right |
 | `7705226f8` | 919678 | `inv` resumed, `PARTS=8` | 8,241 | 143 | 11 | Right |
-| `f6cdad122` | 873473 | The defaults | 12,392 | 231 | 18 | **Wrong, and open** |
+| `f6cdad122` | 873473 | The defaults | 12,392 | 231 | 18 | **Wrong.** Fixed in `0bdcc5d89` |
 | `f6cdad122` | 965492 | `SHAPE=split PARTS=4` | 12,000 | 158 | 21 | Right |
 | `f6cdad122` | 749372 | `ord` resumed | 7,348 | 159 | 10 | **Wrong by the rule:** a serial number came twice |
 | `2059eb325`, `d00d9370c` | 486241, 389975 | `counters/fuzz` | 26,145, 14,039 | 112, 89 | | Right |
 | `39843130c` | 356117 | `erase` | | 13 | 2 | Wrong by the script: four steps left for erased keys, in the phase that answers `send`. By reading they were refused live effects, which the manual then allowed. `f6cdad122` leaves those |
+| `f6cdad122` | 709049 | `erase` | | | | Right |
 
 In 873473 an approved repair had reversed a fee, and still owed the new one of EUR 29.30. A reinstatement dropped that, and was stopped. The fee then left within the first repair's approval, but the take-back's cost counts it too:
 EUR 77.37, past its `--max` of 48.07. No money left unapproved. The rule is unchanged.
 
-In 749372 a leader gave number 102 to an action 8 ms before it was cut off, and its successor gave it to one that the resume then lost. The manual now names that as a limit, and says that `history-lost` lists such numbers.
+In 749372 a leader gave number 102 to an action 8 ms before it was cut off, and its successor gave it to one that the resume then lost. That is a known issue, and `history-lost` is meant to list such numbers.
 The recorder does not keep that list, so **whether it was listed is not known.** The rule is unchanged, and should come to demand it.
 
 ### Fault runs and the demo
+
+`lab faults --only service-down,kill,restart` was right at `f6cdad122` (seed 59776910284728).
 
 | Commit | Run | Verdict |
 |---|---|---|
