@@ -86,7 +86,26 @@ A follower of the fleet's 50 services with an empty log, on a busy machine. Medi
 | A cold leader's backlog left a sealed repair a quarter of its thread, while writes waited everywhere | It gets half |
 | The cache's key had the count of blocks in `ls -l`, which ext4 changes when it writes a copy back. The next restart then waited for a new rehearsal | The key has only each jar's inode, size and time |
 
-The larger gains were in [when the seal comes](nobody-up-together.md#counting-each-absence).
+In virtual time the larger gains were in [when the seal comes](nobody-up-together.md#counting-each-absence). The real fleet did not show them.
+
+### On the fleet
+
+`night --shape fleet --kill-every 1 --history 0 --no-references --warm-up 20`, on 32 cores. Each pair of builds ran in turns, on a machine of its own. All runs were right, and no write was unserved.
+
+| Commit | `repair_s` | Longest refusal, s | p99 with a majority, s | Least second | Ready after, median s |
+|---|---|---|---|---|---|
+| dcf8b2643 | 33.7; 46.6; 39.7 | 8.5; 14.2; 22.8 | 2.3; 2.7; 4.0 | 0.39; 0.58; 0.63 | |
+| 116c72ac4: reports by node, pacing, jobs' priority | 27.1; 29.1; 21.2 | 12.2; 12.1; 8.4 | 1.8; 3.7; 3.0 | 0.50; 0.39; 0.46 | 4.0 |
+| 44460707 | 25.8; 101.2; 84.2 | 6.5; 17.8; 13.2 | 1.8; 2.5; 3.1 | 0.57; 0.76; 0.75 | |
+| dc92c751e: all of the above | 25.1; 25.3; 27.5 | 14.9; 10.8; 12.1 | 3.1; 2.0; 2.6 | 0.50; 0.50; 0.59 | 3.6; 3.1; 3.3 |
+| Target | 15 | 5 | 0.7 | 0.8 | |
+
+**All four targets are missed, and the least second is worse than at 44460707.** The shorter start shows. The repair is no quicker than at 116c72ac4.
+
+**A wrong guess.** From the rig we took the three turns for what held the seal up. In these runs it came at 13 to 18 s, as before, and until then partitions were still drafting or had messages to take: a chain of calls met one restarting service after another.
+Coming to rest took 2 to 7 s. Switching took 5 to 8, most of it for the last tenth, on `orders` leaders that were killed again and again.
+
+Next: trace the worst second with the jobs at either priority; time a cold leader's switching by itself; and cut the 11 cores of live writes, which sets every thread's share.
 
 ### Not built
 
