@@ -55,6 +55,7 @@ Otherwise it bounds the stores' word from both sides, so no other repair's revoc
 
 `why` ended at "a resume may have lost earlier work" for an action that a redo had cancelled (seeds 219, 761319726065 and 761319728931). If the repair that was publishing carried the redo, it named that one's order, which was about somebody else.
 A repair's view now lists what it has redone, and `why` names the last of those orders that is about the action.
+It missed an order that revoked a label, since an action's record lists its labels apart from those who delegated to it (seed 190548545702). The check was right: `why` named the follow-up that had carried the redo. It now matches labels too.
 
 ## A plan that takes a lost number
 

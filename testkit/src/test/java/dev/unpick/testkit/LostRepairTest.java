@@ -106,6 +106,23 @@ final class LostRepairTest extends ResumedShop {
   }
 
   @Test
+  void whyNamesARedoneOrderThatRevokedALabel() {
+    ActionId sale =
+        unpick
+            .as("other", "model=v1")
+            .call(TillAndLedger.SELL, new TillAndLedger.Sale("ann", "c"))
+            .action();
+    Group.Point point = shop.till.point();
+    unpick.revoke("model=v1");
+    unpick.revoke("bot");
+
+    resume(shop.till, point);
+
+    assertThat(unpick.cluster().inspector(Viewer.operator("operator")).why(sale, null).ruling())
+        .contains(" revoked model=v1: ");
+  }
+
+  @Test
   void alsoIfItHadPublishedAllOfItsPart() {
     var points = new ArrayList<Group.Point>();
     unpick

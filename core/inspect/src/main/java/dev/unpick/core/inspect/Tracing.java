@@ -157,7 +157,9 @@ final class Tracing {
     return switch (ruling) {
       case Ruling.Unblock _ -> false;
       case Ruling.OnPrincipal on ->
-          on.principal().equals(action.principal()) || via.contains(on.principal());
+          on.principal().equals(action.principal())
+              || action.labels().contains(on.principal())
+              || via.contains(on.principal());
       case Ruling.OnHandler on ->
           on.patch().service().equals(action.service())
               && on.patch().handler().equals(action.handler());
