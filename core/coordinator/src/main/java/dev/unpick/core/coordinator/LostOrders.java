@@ -85,7 +85,9 @@ final class LostOrders {
         continue;
       }
       boolean shared = !repair.overtakes() && repair.epoch() <= common.lastEpoch();
-      if (!repair.overtakes() && goesOn(repair, shared)) {
+      if (isOnlyDrafted(repair)) {
+        repairStore.attempts().redraft(repair);
+      } else if (!repair.overtakes() && goesOn(repair, shared)) {
         publishing.remove(repair.epoch());
       } else if (repair.phase().mayHavePublished() || (repair.phase().isApplying() && shared)) {
         repairStore.attempts().frontierIssued(repair);
@@ -181,12 +183,18 @@ final class LostOrders {
     }
   }
 
+  /** Such a draft may rest on orders that joined its plan in the lost history. */
+  private boolean isOnlyDrafted(Repair repair) {
+    Report.Progress progress = report.progress(repair.epoch());
+    return progress != null && !progress.applying() && !repair.phase().mayHavePublished();
+  }
+
   private boolean goesOn(Repair repair, boolean shared) {
     Report.Progress progress = report.progress(repair.epoch());
     boolean applying = repair.phase().isApplying() || repair.hold == Repair.Hold.UNCOUNTED;
     return progress != null
-        && (applying || !progress.applying())
-        && (shared || (applying && Objects.requireNonNull(repair.attempt).hasFrontier()));
+        && applying
+        && (shared || Objects.requireNonNull(repair.attempt).hasFrontier());
   }
 
   void takeOverRevocations(List<PrincipalState> changed, Set<LostRevocations.Cut> finished) {
