@@ -450,14 +450,23 @@ The planted faults `put-row-passes-for-unchanged`, `counter-overwritten` and `sw
 | `TraceTest` | As strict: the old sequence must still show |
 | Oracle: `Exemptions.of` | Stricter: an action that is both unsettled and on expired history is a gap |
 
-Not read: `PlansInOutagesTest`, `ForgottenNoticeTest`, `RemoteLogTest`, and the attached tests' new setup.
+## A third reader, up to 250fd2533
 
-The reader also changed these, which **nobody else has read:**
+It wrote none of these, read them against the manual, and ran none. The second reader had changed the first five. Verdicts in bold are open.
 
-| Check | Change |
-|---|---|
-| Oracle: `Trial.byValues` | An earlier release's hold stands. It had dropped the mark, and so called each wrong. `ForgedHoldsTest` failed without it |
-| `OutsideDecisions` | Weaker after an upgrade from 0.3.0 only, which counts as a reboot of all machines. The manual now says so |
-| `lab/upgrade/run` | It approves a decision's repair, as 0.6.0 demands |
-| The record check | A loss excuses only the statuses of its own partitions, unless the coordinator is lost. After one, an effect may have a second line |
-| Script N16 | It waits for its two first payments, where it slept for 3 s. What it demands in the end is the same |
+| Check | Change | Verdict |
+|---|---|---|
+| Oracle: `Trial.byValues` | An earlier release's hold stands. It had dropped the mark, and so called each wrong | The old rule was wrong. **Weaker than "judged by their values":** the upgrade check takes a hold and its results on the engine's word, as it does an earlier question's, and does not count them. `verify` uses this rule only for 0.4.0 and before |
+| `OutsideDecisions` | An upgrade from 0.3.0 counts as a reboot of all machines | It follows the manual, for that release only. **A little weaker:** the manual excuses effects that were in flight, and the check any in the whole run whose note says "have rebooted" |
+| `lab/upgrade/run` | It approves a decision's repair, as 0.6.0 demands | As strict for the new release. It ignores a failure of that approval, which is only setup. **[No run from 0.6.0](record-check.md#upgrades) is on record as right** |
+| The record check: statuses | A loss excuses only its own service's statuses, unless the coordinator is lost | Stricter than before. **Weaker than "only moves forward":** the excuse never ends, so it also covers a fall long after the resume |
+| The record check: second lines | After a loss an effect may have further lines | **Weaker than the manual,** which allows a second line if the first has ended. The check allows any number, in any service, and beside an open one. Each line must still move forward |
+| Script N16 | It waits for its two first payments | As strict. It still sleeps for 3 s after each, and demands the same amounts |
+| `PlansInOutagesTest` | The agent also writes in the held partition | As strict. That keeps the plan waiting, which is still asserted |
+| `ForgottenNoticeTest` | A write moves the reader's clock | Stricter: only now is the notice forgotten |
+| `CitedAnswerTest` | The citing write has another key | The same assertion. Its author says that this puts it in the answer's partition |
+| `RemoteLogTest` | It watches the encoded cell | As strict: that object is the key and the value that the heap would keep |
+| Attached tests: `Shop.redate`, `unpick.waiting`, `small_entries` | They cover both tables of waiting entries | As strict. `redate` moves entries to the inbox, so those tests read no time from `small_entries` |
+| `RulesTest`, `RuleSetupTest` | One file became two | As strict: no line of a test was dropped |
+| `LifecycleTest`, `ParentsTest`, `TrapsTest` | Three expected failures pass, with opposite cases beside them | Stricter |
+| `LostPlanOrdersTest` | New | It demands the exact books of both services. Its commit changes no check |
