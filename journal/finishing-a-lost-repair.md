@@ -78,3 +78,14 @@ The same seed then showed a worse fault. The lost stretch had a whole leader in 
 that had unblocked the agent. That agent's later actions were revoked and never undone. The merged log has the proof, with the repair's time of creation: a pending state that has come into force. Such a repair now counts as ended.
 
 `why` stopped at "the earlier steps have expired" in seed 500042984146. A redo revises only what was lost, so the caller had only its first revision. The walk now goes on in the repairs that the redo has done again or finished.
+
+## A stop that is lost
+
+In seed 190548545654 a waiting revocation was stopped, and the coordinator lost the stop. Partitions report only that a repair is no longer open, so it was counted as ended, with its revocation taken to be in the log.
+It was not. The repair was shown as `done`, and had undone nothing. The check was right.
+
+The log has the proof, since a repair writes ahead before it publishes. So an approved repair that has not published here is judged after the merge. If the log lacks its change, it is discarded, as it was there, and listed as `lost`.
+So is a reinstatement whose revocation is still open. We argued against letting it go on, which would send the outside effects of an order that somebody had stopped.
+`LostEndsTest.oneThatWasStoppedBeforeItPublishedIsNotShownAsDone` failed before.
+
+The log cannot speak for a repair that changes no revocation, such as one of verdicts or a bare `unblock`. That still counts as ended.
