@@ -1,7 +1,7 @@
-# A lost read that the oracle does not see
+# Readers awaited `read-lost` if a whole leader was lost
 
-Open. `./unpick lab simulate --seeds 1 --seed 209704005492 --losses` fails `StateEqualsSerialReplay` with 32 errors. The first is `needless_decision`, for `1-1893456001218772`. It was the one failure in 100 seeds from 209704005453.
-
-Partition 4 loses the end of its log while repair 1 is applying, and is away for 4 s. The action had looked up `s2.item.b` there. Repair 1 asks about it with `READ_LOST`: "that write is no longer before it". The oracle runs it again with no question, and gets the answer 3 where it had 1.
-
-Whether the engine or the oracle is wrong is not known. The other 31 errors have not been read.
+- **Found by** the simulator: `./unpick lab simulate --seeds 1 --seed 209704005492 --losses` failed `StateEqualsSerialReplay`, first with `needless_decision`. Seed 190548547681, without `--losses`, had the same cause.
+- **Who was wrong.** The engine. The manual asks only about an action that looked up a write which is lost. Partition 4 had lost no action, and the look-up was 14 microseconds before its last. A revocation had changed the value.
+- **Cause.** If a peer shows the stamp of a leader that this history never had, the loss [begins a lease early](../resuming-from-a-replaced-leader.md#one-request-in-both), to cover the calls of a replaced leader's tail. `read-lost` used the same time, though no lost write is in that lease.
+- **Fix.** `HistoryLost` records that margin, and a changed look-up within it is replayed. The redo visits as much as before. A loss that an earlier release stored has no margin.
+- **Test.** `LostWorkTest.norIfALaterLeaderIsLostWhole`, which failed before. No check was changed.

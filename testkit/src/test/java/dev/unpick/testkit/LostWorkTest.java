@@ -186,12 +186,22 @@ final class LostWorkTest {
 
   @Test
   void butNotWhatReadJustBeforeTheLastActionThatIsLeft() {
+    readJustBeforeTheLoss(() -> {});
+  }
+
+  @Test
+  void norIfALaterLeaderIsLostWhole() {
+    readJustBeforeTheLoss(shop::restart);
+  }
+
+  private void readJustBeforeTheLoss(Runnable firstOfWhatIsLost) {
     unpick.settleAfterEachWrite(false);
     setPrice("bot", 1000);
     bank.skew(Duration.ofSeconds(1));
     unpick.as("clerk").call(BILL, new Sum("ann", 2));
     unpick.as("clerk").upsert(PRICES, "jam", Map.of("price", 3));
     Group.Point point = shop.point();
+    firstOfWhatIsLost.run();
     unpick.as("clerk").upsert(PRICES, "jam", Map.of("price", 4));
     unpick.advance(Duration.ofSeconds(1));
     unpick.as("clerk").upsert(ACCOUNTS, "bob", Map.of("balance", 1));

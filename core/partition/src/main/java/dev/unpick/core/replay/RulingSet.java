@@ -92,7 +92,7 @@ public record RulingSet(
   private boolean isLostIn(Map<Integer, HistoryLost> byPartition, Reads.Remote read) {
     HistoryLost lost = byPartition.get(read.partition());
     return lost != null
-        && lost.spans(read.point().clock())
+        && lost.mayHaveShown(read.point().clock())
         && mayHaveSeen.test(read.partition(), lost);
   }
 }

@@ -35,7 +35,7 @@ public final class Losses {
           .signed(lost.afterClock() - last.getValue().afterClock())
           .signed(lost.untilClock() - last.getValue().untilClock())
           .flag(lost.startedEmpty())
-          .flag(lost.predatesCopies());
+          .count(lost.marginAndFlag());
       last = next;
     }
     packed = Base64.getEncoder().encodeToString(out.toBytes());
@@ -63,11 +63,11 @@ public final class Losses {
     for (var in = new Decoder(Base64.getDecoder().decode(stored.asText())); in.hasMore(); ) {
       partition += in.count();
       last =
-          new HistoryLost(
+          HistoryLost.unpack(
               last.afterClock() + in.signed(),
               last.untilClock() + in.signed(),
               in.flag(),
-              in.flag());
+              in.count());
       losses.put(partition, last);
     }
     var read = new Losses(losses);

@@ -146,7 +146,7 @@ public final class LeaderTerms {
     HistoryLost lost = lostAfter(partingBefore(stamp), true, stamp.mark());
     long shared =
         Math.max(Math.min(1, lost.afterClock()), lost.afterClock() - Clock.LEASE_MICROS - 1);
-    return new HistoryLost(shared, lost.untilClock(), lost.startedEmpty(), lost.predatesCopies());
+    return lost.since(shared);
   }
 
   /** Up to which batch a leader may have gone on alone, beside a stamp's. Or else 0. */
