@@ -450,7 +450,7 @@ The planted faults `put-row-passes-for-unchanged`, `counter-overwritten` and `sw
 | `TraceTest` | As strict: the old sequence must still show |
 | Oracle: `Exemptions.of` | Stricter: an action that is both unsettled and on expired history is a gap |
 
-## A third reader, up to 250fd2533
+## A third reader, up to cd7600be6
 
 It wrote none of these, read them against the manual, and ran none. The second reader had changed the first five. Verdicts in bold are open.
 
@@ -470,3 +470,4 @@ It wrote none of these, read them against the manual, and ran none. The second r
 | `RulesTest`, `RuleSetupTest` | One file became two | As strict: no line of a test was dropped |
 | `LifecycleTest`, `ParentsTest`, `TrapsTest` | Three expected failures pass, with opposite cases beside them | Stricter |
 | `LostPlanOrdersTest` | New | It demands the exact books of both services. Its commit changes no check |
+| `LossesTest`, `LostWorkTest`, `LostEndsTest` | Cases are added | Stricter. The old assertions stand, and the fix for seed 209704005492 leaves the oracle as it was |
