@@ -471,3 +471,13 @@ It wrote none of these, read them against the manual, and ran none. The second r
 | `LifecycleTest`, `ParentsTest`, `TrapsTest` | Three expected failures pass, with opposite cases beside them | Stricter |
 | `LostPlanOrdersTest` | New | It demands the exact books of both services. Its commit changes no check |
 | `LossesTest`, `LostWorkTest`, `LostEndsTest` | Cases are added | Stricter. The old assertions stand, and the fix for seed 209704005492 leaves the oracle as it was |
+
+## A call that only a lost replay had made
+
+**Not yet read by a second reader.** Seed 190548547504 failed `EffectsHappenOnce` with two bookings that stood. The check was wrong.
+
+Two calls in partition 3 had each sent a booking. Repair 1 replaced them with added calls that asked for the same. Then the partition lost the end of its log, with the old calls and the added ones. No action that was left, or that ran later, asked for those bookings in their place.
+
+The [runbook](../docs/reference/runbook.md) says that the record of what was sent in the lost time is lost too, and has the operator compare the receivers' records. So the check allows what only lost actions wanted, unless an action that ran in their place asked for the same. It took the added calls for such actions, because their caller had survived. It already allowed four like bookings of the same seed, whose calls no repair had replaced.
+
+Now an added call does not count as having run in another's place if all of these hold: its position is in its partition's lost time, nothing has recorded it since, and the final history lacks it. Any call that survives or is added again counts as before, and what an added call itself sent gets no new allowance. `LossSeedsTest` keeps the seed.

@@ -12,6 +12,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Decision;
 import dev.unpick.oracle.Oracle;
 import dev.unpick.testkit.MemoryCluster;
@@ -90,7 +91,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
         .forEach(
             (id, forms) -> {
               Position action = id.action().position();
-              if (!losses.has(action)) {
+              if (!losses.has(action) && !isLostReplay(id.action())) {
                 wanted.add(List.of(losses.lineage(action), forms.iterator().next()));
               }
             });
@@ -105,6 +106,13 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
                 }
               }
             });
+  }
+
+  /** A call that only a lost replay made has run in nobody's place, though its caller is left. */
+  private boolean isLostReplay(ActionId call) {
+    return losses.wasAddedInLostTime(call)
+        && new Archive(replicas.stores().get(call.partition() - 1)).revised(call.position())
+            == null;
   }
 
   /** A listing expires with its history, so an old change need not be listed any more. */

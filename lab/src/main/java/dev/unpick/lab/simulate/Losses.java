@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class Losses implements Checker, LostHistory {
   private final Map<Position, Action> everRecorded = new HashMap<>();
   private final Set<Position> lost = new HashSet<>();
+  private final Set<ActionId> added = new HashSet<>();
+  private final Set<ActionId> addedInLostTime = new HashSet<>();
   private final Map<Integer, NavigableSet<Position>> justLost = new HashMap<>();
 
   /** By partition, the last action that it kept, and the first that it ran after its last loss. */
@@ -82,6 +84,10 @@ final class Losses implements Checker, LostHistory {
   private void note(int partition, Revised action) {
     var id = new ActionId(partition, action.action().position());
     everRecorded.put(id.position(), action.action());
+    if (!id.position().isLive()) {
+      added.add(id);
+      addedInLostTime.remove(id);
+    }
     revisions.note(id, action);
     for (Run.Effect effect : action.current().effects()) {
       everRight
@@ -104,6 +110,14 @@ final class Losses implements Checker, LostHistory {
         .filter(at -> !lost.contains(at))
         .forEach(gone::add);
     lost.addAll(gone);
+    added.stream()
+        .filter(id -> id.partition() == group && id.position().clock() > lastClock)
+        .forEach(addedInLostTime::add);
+  }
+
+  /** Whether a replay had added a call in a time that is lost, and none has added it since. */
+  boolean wasAddedInLostTime(ActionId call) {
+    return addedInLostTime.contains(call);
   }
 
   boolean include(int group) {

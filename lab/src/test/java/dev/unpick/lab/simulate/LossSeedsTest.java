@@ -11,4 +11,10 @@ final class LossSeedsTest {
   void aRepairIsJudgedOnlyOnceItsEndIsCommitted() {
     assertThat(new Campaign(659682002599L, 1, 1).onlyLosses().run(1, _ -> {}).failed()).isEmpty();
   }
+
+  /** A repair replaces two calls that had booked, and their partition loses both old and new. */
+  @Test
+  void aCallThatOnlyALostReplayMadeHasRunInNobodysPlace() {
+    assertThat(new Campaign(190548547504L, 1, 1).run(1, _ -> {}).failed()).isEmpty();
+  }
 }
