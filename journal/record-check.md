@@ -222,6 +222,9 @@ That is 4,780 fresh seeds, of the 10,000 that were asked for. Each of the three 
 | `a0f15ed49`, `7d339aa97`; `a7672bac1`, `65d49e237` | 100 each of `--overtaking`; of `--mistakes` | None |
 | `7705226f8`; `909ae7b63` | 100 of `--losses`; 40 of `--restarts` | None |
 
+At `d96ce775c`, 10 of 6,415 fresh seeds from 190548544968 failed. Four were faults of the engine after a loss and one of a check, and those are fixed. The other five are in the [known issues](../docs/known-issues.md).
+On that commit the record check was right for 873473 and for two fresh seeds: 281217 with `SHAPE=split`, and 692088 with `SHAPE=free`. K42 was wrong: a rejected request waited 40 s.
+
 ### Scripts
 
 N3001 to N3010 were right. K41 was right in both cases on an idle machine, at `2059eb325`. Of the earlier ones, 74 scripts of 47 bugs were right, at commits up to `7705226f8`. They are N1 to N43 but for N14, with K10, K22, K30, K34 and K39. **88 bugs' scripts were not run,** from K9 on in their list.

@@ -474,7 +474,7 @@ It wrote none of these, read them against the manual, and ran none. The second r
 
 ## A call that only a lost replay had made
 
-**Not yet read by a second reader.** Seed 190548547504 failed `EffectsHappenOnce` with two bookings that stood. The check was wrong.
+A second reader finds it as strict as the runbook: only a call that is lost and in no final history stops counting. Seed 190548547504 failed `EffectsHappenOnce` with two bookings that stood. The check was wrong.
 
 Two calls in partition 3 had each sent a booking. Repair 1 replaced them with added calls that asked for the same. Then the partition lost the end of its log, with the old calls and the added ones. No action that was left, or that ran later, asked for those bookings in their place.
 
