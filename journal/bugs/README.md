@@ -549,6 +549,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 
 ## Backup, restores and lost history
 
+- [A fee with too few approvals, and an expired call that runs again](a-fee-and-an-expired-call.md)
 - [N4: A resume let a stale survivor lead alone](N4-stale-survivor-wins.md)
 - [N5: A resume let the empty newcomer win](N5-empty-newcomer-wins.md)
 - [N7: A resume accepted nodes that were up](N7-resume-accepts-running-nodes.md)

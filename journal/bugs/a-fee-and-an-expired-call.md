@@ -1,0 +1,39 @@
+# A fee with too few approvals, and an expired call that runs again
+
+**Both are open.** The simulator found them: `./unpick lab simulate --seeds 1 --seed S --trace`. Each trial fix ran on its own seed only, has no test, and has had no second reader.
+
+## 190548550663: the check is probably wrong
+
+`MovesArePermitted` says that too few have allowed the 60 EUR fee for sale 7's label. The fee is a result of the label.
+
+**The promise.** What a repair [causes afterwards](../../docs/reference/repair.md), results included, counts towards its limit, and waits if it passes that.
+
+**Proven, by the trace.**
+
+- Repairs 4, 6 and 3 changed the unsent label, in that order. Repairs 4 and 3 asked for the same one, for 20 EUR, and both list it.
+- When it left, the check had charged 200 of repair 3's 215 EUR. So it charged the label to repair 4, and expected the fee from repair 4 alone, whose 100 EUR were then spent.
+- Repair 3 asked for approval again, for 260 EUR. The fee left only after two operators had allowed that.
+- The seed passes if the fee may be charged to [any repair that asked for the label](../patches/fee-of-either-repair.patch). Limits and the number of approvers are checked as before.
+
+**Inferred from the sums.** The engine also charged the label to repair 4, and the fee to repair 3: the 260 are the check's 200 and this fee. Repair 3 did cause the fee, since repair 6 had asked for another label. So all that was paid had been approved.
+
+**Root.** The check takes a result to be on the same approval as its effect, which the manual does not promise.
+
+**Not settled.** The engine's code for this was not read. The manual says that an unsent correction stays on an earlier repair's approval for answers and take-backs, but not for this case. If repair 3 had to pay for sales 7 and 10 too, it would have needed 300 EUR. The patch makes the check accept more, so settle that first.
+
+## 190548550788: the engine is wrong
+
+**The promise.** A call runs exactly once. This one ran twice, and it asks for a payment and a posting. Whether those left twice was not checked.
+
+**Proven, by printing from the oracle and from `CallRecovery`.**
+
+- Call `n9` of action `1893456000222314.6` ran in partition 2 at once. Forty days later every partition lost the end of its log. Neither the caller nor that run was lost.
+- Partition 2 searched for missing calls from `1893456000222313`. When the caller's page arrived, its horizon was `1894323675292252`, ten days later than that.
+- It found no record of the call, and ran it again.
+- The seed passes if it [takes no call whose caller is behind the horizon](../patches/fetch-no-expired-call.patch).
+
+**Root.** `CallRecovery.begin` holds the search to the horizon only once. If the horizon moves during the search, `receive` takes a call that it can no longer find for one that never ran.
+
+**Guesses.** The horizon was old because the loss took it back, or because it had not yet caught up with the idle days. The caller had not yet dropped its own record.
+
+**Before the patch is used.** It would skip a call that really was lost, if its caller expires during the search. `begin` does that already for older ones. Holding expiry back until the search ends would avoid both faults, and was not tried.
