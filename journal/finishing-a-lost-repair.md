@@ -89,3 +89,5 @@ So is a reinstatement whose revocation is still open. We argued against letting 
 `LostEndsTest.oneThatWasStoppedBeforeItPublishedIsNotShownAsDone` failed before.
 
 The log cannot speak for a repair that changes no revocation, such as one of verdicts or a bare `unblock`. That still counts as ended.
+
+**The fix for a lost stop (seed 190548545654) is taken back.** It also discarded a plan that an operator had applied again after the resume, and so failed `CoordinatorGoesBackTest`. It is kept as [a patch](patches/discard-after-a-lost-stop.patch), and must tell those two apart.

@@ -222,7 +222,7 @@ That is 4,780 fresh seeds, of the 10,000 that were asked for. Each of the three 
 | `a0f15ed49`, `7d339aa97`; `a7672bac1`, `65d49e237` | 100 each of `--overtaking`; of `--mistakes` | None |
 | `7705226f8`; `909ae7b63` | 100 of `--losses`; 40 of `--restarts` | None |
 
-At `d96ce775c`, 10 of 6,415 fresh seeds from 190548544968 failed. Four were faults of the engine after a loss and one of a check, and those are fixed. The other five are in the [known issues](../docs/known-issues.md).
+At `d96ce775c`, 10 of 6,415 fresh seeds from 190548544968 failed. Three faults of the engine after a loss and one of a check are fixed. The other six are in the [known issues](../docs/known-issues.md).
 On that commit the record check was right for 873473 and for two fresh seeds: 281217 with `SHAPE=split`, and 692088 with `SHAPE=free`. K42 was wrong: a rejected request waited 40 s.
 
 ### Scripts

@@ -121,48 +121,6 @@ final class LostEndsTest {
     assertBothHold("a1b");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oneThatWasStoppedBeforeItPublishedIsNotShownAsDone(boolean behindAnother) {
-    shop.ledger.holdRepair(true);
-    if (behindAnother) {
-      unpick.startRevoking("idler");
-    }
-    RepairView repair = unpick.startRevoking("bot");
-    unpick.settle();
-    Group.Point point = shop.coordinator.point();
-    unpick.order(new Control.Stop(unpick.author(), repair.id()));
-    shop.ledger.holdRepair(false);
-    unpick.advance(Duration.ofSeconds(1));
-    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DISCARDED);
-
-    loseWhen(unpick, () -> true, point);
-
-    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DISCARDED);
-    assertThat(unpick.show(repair).orders().getLast().command()).isEqualTo("lost");
-    assertBothHold("a1b");
-    unpick.revoke("bot");
-    assertBothHold("ab");
-  }
-
-  @Test
-  void norIsAReinstatementThatWasStoppedBehindItsRevocation() {
-    shop.ledger.holdRepair(true);
-    unpick.startRevoking("bot");
-    RepairView repair = unpick.order(new Control.Reinstate(unpick.author(), List.of("bot"), true));
-    unpick.settle();
-    Group.Point point = shop.coordinator.point();
-    unpick.order(new Control.Stop(unpick.author(), repair.id()));
-    unpick.advance(Duration.ofSeconds(1));
-
-    loseWhen(unpick, () -> true, point);
-    shop.ledger.holdRepair(false);
-    unpick.advance(Duration.ofSeconds(5));
-
-    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DISCARDED);
-    assertBothHold("ab");
-  }
-
   @Test
   void andARevocationThatHadNothingToUndo() {
     Group.Point point = shop.coordinator.point();

@@ -9,7 +9,6 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,12 +38,6 @@ final class LostOrders {
 
   /** Withheld here, and approved or taken back in the lost history. */
   private final Set<Repair> letGo = new LinkedHashSet<>();
-
-  /** Approved but unpublished here, and closed there. Only the merged log can say how. */
-  private final List<Repair> doubted = new ArrayList<>();
-
-  /** Those of them that may have published there in the attempt that they have here. */
-  private final List<Repair> hadTheirTurn = new ArrayList<>();
 
   LostOrders(RepairStore repairStore, Report report, Lineage.Footing footing, long now) {
     this.repairStore = repairStore;
@@ -97,11 +90,7 @@ final class LostOrders {
       } else if (!repair.overtakes() && goesOn(repair, shared)) {
         publishing.remove(repair.epoch());
       } else if (repair.phase().mayHavePublished() || (repair.phase().isApplying() && shared)) {
-        if (doubted.contains(repair)) {
-          hadTheirTurn.add(repair);
-        } else {
-          repairStore.attempts().frontierIssued(repair);
-        }
+        repairStore.attempts().frontierIssued(repair);
         published = true;
       } else {
         repairStore.attempts().redraft(repair);
@@ -134,12 +123,7 @@ final class LostOrders {
       repairStore.discard(repair);
       return;
     }
-    if (repair.phase().isApproved() && !repair.phase().mayHavePublished()) {
-      note(repair);
-      doubted.add(repair);
-    } else {
-      countAsEnded(repair);
-    }
+    countAsEnded(repair);
     if (!repair.phase().mayHavePublished() && repair.attempt != null && !shared) {
       repairStore
           .attempts()
@@ -215,16 +199,6 @@ final class LostOrders {
 
   void takeOverRevocations(List<PrincipalState> changed, Set<LostRevocations.Cut> finished) {
     finished.forEach(this::finish);
-    for (Repair repair : doubted) {
-      if (!repair.endedBefore && hasLeftNoTrace(repair)) {
-        repairStore.discard(repair); // It was stopped there before it could publish.
-      } else {
-        countAsEnded(repair);
-        if (hadTheirTurn.contains(repair)) {
-          repairStore.attempts().frontierIssued(repair);
-        }
-      }
-    }
     changed.forEach(state -> recordUpTo(state.lastRevokedBy()));
     if (!changed.isEmpty() && !recorded) {
       recordUpTo(
@@ -242,21 +216,6 @@ final class LostOrders {
     if (!finished.isEmpty()) {
       letGo.addAll(repairStore.active(it -> it.phase() == Phase.WITHHELD && isTakenBack(it)));
     }
-  }
-
-  /** Whether the log lacks what it would have written ahead, or it has yet to get its turn. */
-  private boolean hasLeftNoTrace(Repair repair) {
-    if (revokersOf(repair.principalsOf(Ruling.Revoke.class)).anyMatch(id -> id == repair.id)) {
-      return false;
-    }
-    Set<String> reinstated = repair.principalsOf(Ruling.Reinstate.class);
-    return repairStore.deltaOf(repair).after().stream()
-            .anyMatch(it -> !it.inForce().equals(repairStore.stateOf(it.principal()).inForce()))
-        || repairStore.open().stream()
-            .filter(it -> it.id < repair.id && it.phase().isApproved())
-            .filter(it -> !it.endedBefore && !doubted.contains(it))
-            .anyMatch(
-                it -> !Collections.disjoint(reinstated, it.principalsOf(Ruling.Revoke.class)));
   }
 
   /**
