@@ -27,3 +27,15 @@ The same method. f09d0659 also has the [new pacers](tails-of-live-writes.md) and
 | `drained_s` | 11.4, 11.4, 10.8 | 9.3, 8.7, 8.7 |
 
 Drafting keeps a steady 135,000 actions a second, and publishing takes 0.8 s. The p99 stays as high for two seconds after the repair.
+
+## `arena` and `fan-in` after them
+
+The same method. The host kept the cores waiting in the first run of each commit, and that of 44460707 ran out of time in `fan-in`. All that ended were right.
+
+| | 44460707 | 9d58aa65 |
+|---|---|---|
+| `app arena`: `repair_s` | 91.8, 27.7, 27.7 | 31.7, 19.0, 15.7 |
+| Its longest refusal, s | 77, 23, 21 | 22, 15, 10 |
+| `fan-in`: `repair_s` | None, 6.1, 6.4 | 5.8, 6.8, 6.1 |
+
+So `fan-in` is as quick as it was, and no quicker. `look-ups`, `queue` and `app insurer` were not timed again.
