@@ -103,7 +103,7 @@ import picocli.CommandLine.TypeConversionException;
       SecretsCommand.class
     })
 public final class Unpick {
-  public static final String VERSION = "unpick 0.6.0";
+  public static final String VERSION = "unpick 0.7.0";
 
   /** The script answers these. In the annotation, every command would inherit the text. */
   private static final String SCRIPT_OPTIONS =
