@@ -481,3 +481,9 @@ Two calls in partition 3 had each sent a booking. Repair 1 replaced them with ad
 The [runbook](../docs/reference/runbook.md) says that the record of what was sent in the lost time is lost too, and has the operator compare the receivers' records. So the check allows what only lost actions wanted, unless an action that ran in their place asked for the same. It took the added calls for such actions, because their caller had survived. It already allowed four like bookings of the same seed, whose calls no repair had replaced.
 
 Now an added call does not count as having run in another's place if all of these hold: its position is in its partition's lost time, nothing has recorded it since, and the final history lacks it. Any call that survives or is added again counts as before, and what an added call itself sent gets no new allowance. `LossSeedsTest` keeps the seed.
+
+## Before 0.7.0
+
+| Check | Change | Verdict |
+|---|---|---|
+| `MovesArePermitted` | A label's fee may also be charged to the latest repair that asked for that label | [The old one was wrong](bugs/a-fee-and-an-expired-call.md). The fee must still fit one causing repair's approval, and uses it up |

@@ -2,7 +2,7 @@
 
 **Both are open.** The simulator found them: `./unpick lab simulate --seeds 1 --seed S --trace`. Each trial fix ran on its own seed only, has no test, and has had no second reader.
 
-## 190548550663: the check is probably wrong
+## 190548550663: the check was wrong
 
 `MovesArePermitted` says that too few have allowed the 60 EUR fee for sale 7's label. The fee is a result of the label.
 
@@ -13,13 +13,21 @@
 - Repairs 4, 6 and 3 changed the unsent label, in that order. Repairs 4 and 3 asked for the same one, for 20 EUR, and both list it.
 - When it left, the check had charged 200 of repair 3's 215 EUR. So it charged the label to repair 4, and expected the fee from repair 4 alone, whose 100 EUR were then spent.
 - Repair 3 asked for approval again, for 260 EUR. The fee left only after two operators had allowed that.
-- The seed passes if the fee may be charged to [any repair that asked for the label](../patches/fee-of-either-repair.patch). Limits and the number of approvers are checked as before.
 
-**Inferred from the sums.** The engine also charged the label to repair 4, and the fee to repair 3: the 260 are the check's 200 and this fee. Repair 3 did cause the fee, since repair 6 had asked for another label. So all that was paid had been approved.
+- Printing the engine's claims shows that it charged the label to repair 4, and the fee to repair 3. Each was within what two operators had allowed for that repair.
 
-**Root.** The check takes a result to be on the same approval as its effect, which the manual does not promise.
+**The engine's rule** is `Entry.payer`. An unsent effect stays on the first repair that is still on its way to it. Once it has left, none is, so its result goes to the latest that lists it.
+Repair 3 did cause this fee: without it repair 6's label would have left, with another fee. Sales 7 and 10 were rightly not charged to it, since repair 4's approvers had read and allowed those very payments.
 
-**Not settled.** The engine's code for this was not read. The manual says that an unsent correction stays on an earlier repair's approval for answers and take-backs, but not for this case. If repair 3 had to pay for sales 7 and 10 too, it would have needed 300 EUR. The patch makes the check accept more, so settle that first.
+**Root.** The check took a result to be on the same approval as its effect, which the manual did not promise. The manual now says where each counts.
+
+| Option | Verdict |
+|---|---|
+| The engine charges a result to its effect's payer | No promise needs it, and each entry would have to store that payer until its result has run |
+| The check accepts any repair that asked for the label | It passes, and is wider than needed |
+| It accepts the label's payer, or the latest repair that asked for that label | Chosen. The fee still uses up that approval, with its number of approvers |
+
+`MovesArePermittedTest` shows that the fee uses the approval up, and that a repair which asked for another label cannot pay for it.
 
 ## 190548550788: the engine is wrong
 

@@ -94,8 +94,9 @@ final class MovesArePermitted implements Checker {
       moves.subList(0, index + 1).clear();
       moved = Payment.between(reached.put(sale, now.orElse(null)), now.orElse(null));
     }
-    List<Move> payers = charge(sale, askers, moved);
+    Set<Move> payers = charge(sale, askers, moved);
     if (isLabel) {
+      payers.add(move); // The latest to ask for a label has caused its fee, whoever paid for it.
       payers.forEach(it -> expect(-sale, new Move(it.to.map(Payment::fee), it.repair, false)));
     }
   }
@@ -107,7 +108,7 @@ final class MovesArePermitted implements Checker {
   }
 
   /** Returns those whose approvals can cover what has moved. There must be one. */
-  private List<Move> charge(int sale, List<Move> askers, List<Payment> moved) {
+  private Set<Move> charge(int sale, List<Move> askers, List<Payment> moved) {
     var allowed = new LinkedHashSet<Spending>();
     var payers = new LinkedHashSet<Move>();
     boolean isWithinLimits = false;
@@ -132,7 +133,7 @@ final class MovesArePermitted implements Checker {
         !allowed.isEmpty(),
         () -> "Too few have read what sale %d is to pay: %s".formatted(sale, askers));
     spendings = allowed;
-    return List.copyOf(payers);
+    return payers;
   }
 
   private int approversNeeded(Map<String, BigDecimal> sums) {
