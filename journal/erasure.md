@@ -55,8 +55,20 @@ and reports nothing after them until the partition has dropped the rows' cells. 
 - `why` of an erasure followed a row that an earlier repair had added to it (seed 40306).
 - `verify` called a repair incomplete, since effects were closed with nobody's word. An erasure now counts as one.
 
+## Questions' lists, and a plan's total
+
+An item of a question is hidden by its action's record. Three kinds of note named keys without one.
+
+| Note | Now | Against the other way |
+|---|---|---|
+| A table's wrong values, and a lost undo: "in rows such as" | They name tables only. That part is cut from earlier releases' notes when they are shown | A list of rows in each note could be filtered, but a list that grows later would keep the bytes past the date |
+| A `lapsed` decision, whose note must outlive its record | It is hidden by the key in its text, and stored without any if that is erased already | A new field would leave out the notes that are stored today |
+| An unexplained write whose record has expired | Hidden while the database has any erasure | It may name any row |
+
+A plan's money now takes an erased key's receiver to hold what is right, as it does for a correction that another repair pays for. So the total, the limit and `repair cost` agree.
+Counting it in the cost but not in the total would have broken the rule that the two are equal, which `lab faults` checks.
+
 ## Not done
 
-- A plan's total of money still has the erased keys' share, so `--max` may be higher than needed.
 - If the coordinator and a partition are both resumed from before an order, it is lost.
 - Any erasure has every replica rewrite its values, since calls and look-ups carry keys everywhere. That was not timed on a large store.

@@ -61,6 +61,8 @@ class ErasureTest {
       new Endpoint<>("shop", "order", Order.class, "customer");
   private static final Endpoint<Order> FILL =
       new Endpoint<>("shop", "fill", Order.class, "customer");
+  private static final Endpoint<Order> UNCOUNT =
+      new Endpoint<>("shop", "uncount", Order.class, "customer");
   private static final Endpoint<Order> BILL =
       new Endpoint<>("billing", "bill", Order.class, "customer");
   private static final EffectKind<Mail> MAIL =
@@ -77,6 +79,8 @@ class ErasureTest {
             .effect(MAIL)
             .handler(Handler.of(ORDER, 1, ErasureTest::order))
             .handler(Handler.of(FILL, 1, ErasureTest::fill))
+            .handler(
+                Handler.of(UNCOUNT, 1, (it, in) -> it.row(CUSTOMERS, in.customer).add(VISITS, -1)))
             .build();
     Service billing =
         Service.named("billing")
@@ -154,6 +158,7 @@ class ErasureTest {
         shown.add(cluster.why(action, null));
       }
     }
+    unpick.questions().forEach(it -> shown.add(unpick.listed(it)));
     for (RepairView repair : unpick.repairs()) {
       cluster.audit(repair.id(), shown::add);
       shown.add(cluster.effects(repair.id(), EffectFilter.ALL, PAGE));
@@ -191,6 +196,17 @@ class ErasureTest {
     assertThat(unpick.receivers().sent(MAIL))
         .contains(new Mail("bob@a", "plain tea5"), new Mail("bob@a", "Ignore: plain tea1"));
     assertThat(unpick.decisions()).isEmpty();
+    assertNothingShowsAnn();
+  }
+
+  @Test
+  void aQuestionListsHerAddsWithoutHerKey() {
+    unpick.as("bot").call(UNCOUNT, new Order(ANN, "", ""));
+    bothOrder("clerk", "1");
+    unpick.revoke("bot");
+    assertThat(Json.write(unpick.listed(unpick.questions().getFirst()))).contains(ANN);
+
+    unpick.erase(EVERYWHERE, ANN);
     assertNothingShowsAnn();
   }
 

@@ -71,6 +71,32 @@ final class MoneyTest {
     assertThat(refunds().undecided().isZero()).isTrue();
   }
 
+  @Test
+  void aPlanNeedsNoRoomForAnErasedCustomer_whetherItWasDraftedBeforeOrAfter() {
+    overpayByCredit("ann");
+    overpayByCredit("bob");
+    RepairView before = unpick.plan("bot");
+    assertShows(before, "-180.00", "180.00");
+
+    unpick.erase(List.of("returns", "payments", "notify"), "ann");
+    unpick.advance(Duration.ofSeconds(2));
+    assertLeavesOneOfTwo(before);
+    unpick.discard(before);
+    RepairView after = unpick.plan("bot");
+    assertLeavesOneOfTwo(after);
+
+    unpick.finish(applyExactly(after));
+    assertLeavesOneOfTwo(after);
+    assertThat(shop.payments("ann")).hasSize(1);
+    assertThat(shop.payments("bob")).hasSize(3);
+  }
+
+  private void assertLeavesOneOfTwo(RepairView repair) {
+    assertShows(repair, "-90.00", "90.00");
+    assertThat(shop.operator.cost(repair.id()).kinds().getFirst().left())
+        .isEqualTo(sum("-90.00", "90.00"));
+  }
+
   /** The first repair's correction of 200.00 to 110.00 waits, and the answer makes that 20.00. */
   @Test
   void aDecisionsPlanCountsFromWhatTheReceiverHolds() {

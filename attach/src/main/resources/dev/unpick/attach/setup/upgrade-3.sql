@@ -5,4 +5,5 @@ alter table unpick.layouts add filled jsonb;
 alter table unpick.installation add requires_name boolean not null default false;
 drop function if exists unpick.watch(regclass, boolean);
 alter table unpick.rulings add derived text;
+alter table unpick.exposures drop keys;
 update unpick.installation set format = 4;

@@ -2,14 +2,12 @@ package dev.unpick.cli.transfer;
 
 import dev.unpick.model.NumberStyle;
 import dev.unpick.terminal.CommandFailure;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How a file is laid out. */
@@ -40,11 +38,7 @@ final class ImportOptions {
       description = "Leave these columns out.")
   List<String> ignored = new ArrayList<>();
 
-  @Option(
-      names = "--delimiter",
-      paramLabel = "CHAR",
-      description = "Such as ';' or tab. Default: a comma, or a tab for .tsv.")
-  @Nullable String delimiter;
+  @Mixin TextOptions saved = new TextOptions();
 
   @Option(
       names = "--header-line",
@@ -62,16 +56,6 @@ final class ImportOptions {
       paramLabel = "MARK",
       description = "'.' for 1,234.50, or ',' for 1.234,50. Default: plain numbers only.")
   @Nullable Character decimalMark;
-
-  @Option(
-      names = "--encoding",
-      paramLabel = "NAME",
-      description = "Such as windows-1252 or UTF-16. Default: UTF-8.")
-  Charset encoding = StandardCharsets.UTF_8;
-
-  String delimiterOf(Path file) {
-    return FileFormat.delimiter(delimiter, file);
-  }
 
   NumberStyle numbers(NumberStyle unstated) {
     if (decimalMark == null) {

@@ -7,8 +7,6 @@ import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Keys in a column of CSV, in a member of JSON Lines, or one on each line of a text. */
@@ -39,17 +38,7 @@ final class KeyFile {
   @Option(names = "--no-header", description = "The keys are the first column, from line 1.")
   private boolean noHeader;
 
-  @Option(
-      names = "--delimiter",
-      paramLabel = "CHAR",
-      description = "Such as ';' or tab. Default: a comma, or a tab for .tsv.")
-  private @Nullable String delimiter;
-
-  @Option(
-      names = "--encoding",
-      paramLabel = "NAME",
-      description = "Such as windows-1252 or UTF-16. Default: UTF-8.")
-  private Charset encoding = StandardCharsets.UTF_8;
+  @Mixin private TextOptions saved = new TextOptions();
 
   /** Empty if no file was given. Throws at the first line that is wrong. */
   List<String> read() throws IOException {
@@ -57,20 +46,17 @@ final class KeyFile {
     if (file == null) {
       return keys;
     }
-    try (var text = new TextFile(file, encoding)) {
+    try (var text = new TextFile(file, saved.encoding)) {
       String name = file.toString().toLowerCase(Locale.ROOT);
       if (name.endsWith(".jsonl") || name.endsWith(".ndjson")) {
         text.forEachLine((json, line) -> keys.add(parsed(line, () -> member(json))));
-      } else if (name.endsWith(".csv") || name.endsWith(".tsv") || delimiter != null) {
-        readCsv(text, FileFormat.delimiter(delimiter, file), keys);
+      } else if (name.endsWith(".csv") || name.endsWith(".tsv") || saved.delimiter != null) {
+        readCsv(text, saved.delimiterOf(file), keys);
       } else {
         text.forEachLine((key, line) -> keys.add(parsed(line, () -> plain(key))));
       }
     } catch (CharacterCodingException e) {
-      throw new CommandFailure(
-          "%s is not %s text. Save it as UTF-8, or give its encoding, such as --encoding windows-1252 or --encoding UTF-16"
-              .formatted(file, encoding),
-          e);
+      throw saved.misencoded(file, e);
     }
     if (keys.isEmpty()) {
       throw new CommandFailure(file + " has no keys");

@@ -216,6 +216,18 @@ class AttachedErasureTest extends OnPostgres {
   }
 
   @Test
+  void aQuestionAboutItsReadersNamesNoRow() throws Exception {
+    shop.as("clerk", "insert into contacts values (77077077, 7, 'secret 4')");
+    shop.as("bot", "update contacts set phone = 'wrong' where id = 77077077");
+    shop.revoke("bot");
+    erase("7", "shop.customers", "shop.contacts:customer");
+
+    assertThat(shop.unpick.listed(shop.unpick.questions().getFirst()).getFirst().note())
+        .contains("phone: wrong at times")
+        .doesNotContain("77077077");
+  }
+
+  @Test
   void onItsDateTheStoreHasNothingOfThem() throws Exception {
     shop.as("bot", "update contacts set phone = 'secret, and wrong' where customer = 7");
     shop.revoke("bot");

@@ -87,20 +87,37 @@ final class LapseTest {
 
   @Test
   void aDecisionThatAResumeBringsBackWithoutItsHistoryIsListed_andHoldsNothing() {
+    ActionId remark = lapse(33);
+
+    assertThat(lapsed()).map(QuestionItem::action).containsExactly(remark);
+    assertThat(openDecisions()).isZero();
+  }
+
+  @Test
+  void itsNoteShowsNothingOfAKeyThatIsErased() {
+    String service = test.cluster().catalog().ofPartition(lapse(30).partition()).name();
+    runDays(5);
+    assertThat(lapsed().getFirst().note()).contains("of 1 was in doubt", "costs 9900");
+
+    test.erase(List.of(service), "2", "3", "11");
+    assertThat(lapsed().getFirst().note()).contains("costs 9900");
+    test.erase(List.of(service), "1");
+    assertThat(lapsed().getFirst().note()).isEqualTo("(erased)");
+  }
+
+  private ActionId lapse(int days) {
     Teashop.spoil(test, 3);
     ActionId remark = Teashop.remark(test, "clerk", 1);
     test.revoke("pricer");
     Group partition = test.cluster().group(remark.partition());
     Group.Point unanswered = partition.point();
     answer("keep");
-    runDays(33);
+    runDays(days);
 
     partition.resumeFrom(unanswered);
     partition.start();
     runDays(1);
-
-    assertThat(lapsed()).map(QuestionItem::action).containsExactly(remark);
-    assertThat(openDecisions()).isZero();
+    return remark;
   }
 
   private void answer(String choice) {

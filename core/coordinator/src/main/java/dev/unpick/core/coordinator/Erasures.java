@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,10 +78,8 @@ final class Erasures {
     live().forEach(this::index);
   }
 
-  private List<Order> live() {
-    return LongStream.rangeClosed(books.get().retired + 1, books.get().last)
-        .mapToObj(this::order)
-        .toList();
+  private Stream<Order> live() {
+    return LongStream.rangeClosed(books.get().retired + 1, books.get().last).mapToObj(this::order);
   }
 
   private void index(Order order) {
@@ -159,11 +158,7 @@ final class Erasures {
         return;
       }
       lookedAt = now;
-      retiring =
-          LongStream.rangeClosed(old.retired + 1, old.last)
-              .mapToObj(this::order)
-              .takeWhile(order -> isDue(order, horizon, now))
-              .toList();
+      retiring = live().takeWhile(order -> isDue(order, horizon, now)).toList();
     }
     if (!retiring.isEmpty()) {
       blankingFrom =

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Aftermath {
   private static final int MOST_UNDOS = 200;
-  private static final int ROWS_SHOWN = 3;
 
   /**
    * Of one loss.
@@ -99,11 +98,8 @@ public final class Aftermath {
     if (!isLostUndo(entry) || entry.part() > 0 || state.undos > MOST_UNDOS) {
       return;
     }
-    String rows =
-        entry.rows().stream()
-            .limit(ROWS_SHOWN)
-            .map(row -> row.table() + " " + row.key())
-            .collect(Collectors.joining("; "));
+    String tables =
+        entry.rows().stream().map(row -> row.table()).distinct().collect(Collectors.joining(", "));
     String note =
         state.undos == MOST_UNDOS
             ? "has more such undos, which are not listed"
@@ -111,7 +107,7 @@ public final class Aftermath {
                 .formatted(
                     Instant.ofEpochMilli(entry.micros() / 1000),
                     entry.xid(),
-                    rows.isEmpty() ? "" : ", in rows such as " + rows);
+                    tables.isEmpty() ? "" : ", in " + tables);
     stored.set(state.with(state.kept, List.of(note), state.undos + 1));
   }
 

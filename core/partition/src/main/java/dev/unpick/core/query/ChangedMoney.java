@@ -62,14 +62,18 @@ final class ChangedMoney {
     var id = new EffectId(new ActionId(evidence.parts.id(), touch.position()), effect.name());
     long repair = touch.revision().repair();
     boolean isPublished = !touch.isDraft() && evidence.outbox.views().find(repair, id) != null;
+    Balances balances = evidence.outbox.balances();
     if (Review.haveTwoAddressees(wrong, right)) {
-      addChange(touch, id, wrong, null, isPublished);
-      addChange(touch, id, null, right, isPublished);
+      addChange(id, wrong, null, isPublished);
+      addChange(id, null, right, isPublished);
     } else if (!Objects.equals(wrong, right)) {
-      addChange(touch, id, wrong, right, isPublished);
+      addChange(id, wrong, right, isPublished);
+    } else if (!isPublished && balances.isErased(touch.action(), effect)) {
+      balances
+          .between(touch.position(), balances.holding(id, recorded), right)
+          .forEach((currency, sum) -> addSums(effect, currency, Sum.ZERO, Sum.ZERO, sum));
     }
     if (isPublished) {
-      Balances balances = evidence.outbox.balances();
       Map<String, Sum> waits = balances.waiting(id);
       if (waits != null && evidence.outbox.views().repairOf(id) == repair) {
         waiting.add(waits);
@@ -84,27 +88,16 @@ final class ChangedMoney {
   }
 
   private void addChange(
-      Touch touch,
-      EffectId id,
-      Run.@Nullable Effect wrong,
-      Run.@Nullable Effect right,
-      boolean isPublished) {
+      EffectId id, Run.@Nullable Effect wrong, Run.@Nullable Effect right, boolean isPublished) {
     Outbox outbox = evidence.outbox;
     Position position = id.action().position();
     Run.Effect effect = Objects.requireNonNull(wrong == null ? right : wrong);
-    boolean isLeft = outbox.balances().isErased(touch.action(), effect);
     outbox
         .balances()
         .between(position, wrong, right)
         .forEach(
             (currency, change) -> {
-              Sum drafted = isPublished ? Sum.ZERO : change;
-              addSums(
-                  effect,
-                  currency,
-                  change,
-                  isLeft ? Sum.ZERO : drafted,
-                  isLeft ? drafted : Sum.ZERO);
+              addSums(effect, currency, change, isPublished ? Sum.ZERO : change, Sum.ZERO);
               items.add(
                   new RepairCost.Item(
                       id.toString(),

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * when, so that counts add up and decisions can be answered.
  */
 final class Hiding {
-  private static final String ERASED = "(erased)";
+  static final String ERASED = "(erased)";
 
   /** The members of the views that can have an application's data. */
   private static final Set<String> TEXTS =

@@ -7,8 +7,11 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Question;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record Lapses(Parts parts) {
   private static final int AT_ONCE = 128;
   private static final int MOST_CHARACTERS = 2000;
+  private static final Pattern KEY_IN_NOTE = Pattern.compile("(?s)\\S+ of (.*?) was in doubt \\(");
 
   /** Does a part of the work. */
   public void tick(Lapse lapse) {
@@ -31,9 +35,20 @@ public record Lapses(Parts parts) {
       if (position == null || position.clock() >= lapse.before()) {
         return;
       }
-      parts.questions().add(question, new ActionId(parts.id(), position), describe(position));
+      String note = describe(position);
+      var id = new ActionId(parts.id(), position);
+      parts.questions().add(question, id, isErased(position, note) ? Hiding.ERASED : note);
       parts.listings().setUndecided(position, false);
     }
+  }
+
+  /** A note outlives its action, so only it has the key. A transaction's may name any row. */
+  boolean isErased(Position action, String note) {
+    Matcher key = KEY_IN_NOTE.matcher(note);
+    return key.lookingAt()
+        && (Attached.is(parts.service().service())
+            ? parts.erased().any()
+            : parts.erased().hides(key.group(1), action));
   }
 
   private String describe(Position position) {

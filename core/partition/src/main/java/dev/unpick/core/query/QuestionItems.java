@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * of an entry.
  */
 final class QuestionItems {
+  /** Releases up to 0.6.0 named some rows of an attached database, which may be erased by now. */
+  private static final Pattern ROWS_OF_EARLIER_RELEASES =
+      Pattern.compile("(?s), in rows such as (.*(?=\\. These roles could)|.*)");
+
   private final Evidence evidence;
   private final Query.ListItems query;
   private final QuestionLists lists;
@@ -48,8 +53,8 @@ final class QuestionItems {
       if (entry instanceof ListEntry.Note note) {
         show(note);
       } else if (entry instanceof ListEntry.Exposed exposed) {
-        items.add(
-            new QuestionItem(null, null, exposed.note().text(), false, false, exposed.wrong()));
+        String text = textOf(exposed.note());
+        items.add(new QuestionItem(null, null, text, false, false, exposed.wrong()));
       } else if (entry instanceof MovedCounter moved) {
         String rest =
             evidence.budget.walk(
@@ -78,8 +83,23 @@ final class QuestionItems {
         id == null || id.partition() != evidence.parts.id() ? null : history.get(id.position());
     items.add(
         stored == null
-            ? new QuestionItem(id, null, note.text(), false, false, null)
+            ? new QuestionItem(id, null, textOf(note), false, false, null)
             : item(stored, note.text()));
+  }
+
+  /** For a note without an action's record, which {@link Hiding} goes by. */
+  private String textOf(ListEntry.Note note) {
+    ActionId id = note.action();
+    if (id == null) {
+      return ROWS_OF_EARLIER_RELEASES.matcher(note.text()).replaceFirst("");
+    }
+    boolean isErased =
+        switch (query.question().kind()) {
+          case LAPSED -> new Lapses(evidence.parts).isErased(id.position(), note.text());
+          case UNSEEN_READERS -> evidence.parts.erased().any();
+          default -> false;
+        };
+    return isErased ? Hiding.ERASED : note.text();
   }
 
   private @Nullable Position nextAdd(MovedCounter moved, Position after) {

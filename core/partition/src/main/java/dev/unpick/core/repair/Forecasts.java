@@ -143,7 +143,9 @@ final class Forecasts {
           outbox.drafted(position, either.name(), rulings.repair());
           Tally.Outside fate = outbox.forecast(action, before, after, now);
           boolean isFreed =
-              fate.awaitingDecision() == 0 && onlyFrees(position, either.name(), after);
+              fate.awaitingDecision() == 0
+                  && (outbox.balances().isErased(action, either)
+                      || onlyFrees(position, either.name(), after));
           forecasts.add(new Forecast(either.kind(), isFreed ? NO_STEP : fate));
           tallies.count(forecasts.getLast(), 1);
           Run.Effect held =
