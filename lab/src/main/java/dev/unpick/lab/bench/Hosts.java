@@ -35,6 +35,11 @@ Copy %s to the same path on each host. Host number N needs, of the data, only da
 Then run there: unpick up %s\
 """
             .formatted(cluster.file().getParent(), cluster.file()));
+    awaitAnswers(access, terminal);
+  }
+
+  /** Returns once every node answers, and every group has a leader. */
+  static void awaitAnswers(Access access, Terminal terminal) {
     try (UnpickClient client = access.connect().connectWithin(PATIENCE).connect()) {
       Operator waiting = client.operator(access.operatorToken());
       await(

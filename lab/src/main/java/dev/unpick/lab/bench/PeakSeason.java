@@ -1,7 +1,9 @@
 package dev.unpick.lab.bench;
 
 import dev.unpick.lab.load.Span;
+import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.Json;
+import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +37,12 @@ final class PeakSeason extends Scenario {
               + " you say that you have finished, and the cluster has healed.")
   boolean faults;
 
+  @Option(
+      names = "--senders",
+      paramLabel = "N",
+      description = "How many machines send, this one included. Default: ${DEFAULT-VALUE}.")
+  int senders = 1;
+
   private @Nullable HealthWatch health;
 
   PeakSeason() {
@@ -47,6 +55,9 @@ final class PeakSeason extends Scenario {
 
   @Override
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
+    if (senders < 1) {
+      throw new CommandFailure("--senders must be 1 or more.");
+    }
     options.splits.putIfAbsent("orders", options.partitionsEach());
     if (faults) {
       options.site.replaceAfterSeconds = (int) GRACE.toSeconds();
@@ -60,6 +71,13 @@ final class PeakSeason extends Scenario {
         health.close();
       }
     }
+  }
+
+  @Override
+  @Nullable Senders senders(Firm firm) {
+    return senders == 1
+        ? null
+        : new Senders(senders, firm.regions().size(), firm.size(), options.seed, options.rate);
   }
 
   @Override

@@ -58,8 +58,7 @@ final class Ramp extends Scenario {
       Path folder = trial.bed().folder();
       List<Step> steps = announce(firm, folder, terminal).play(traffic, terminal);
       if (senders > 1) {
-        terminal.say("Copy each sender's files, named sent-*, into " + folder);
-        Hosts.awaitSignal(folder.resolve("collected"), terminal);
+        Sender.awaitFiles(folder, terminal);
       }
       for (int sender = 1; sender < senders; sender++) {
         steps = together(steps, Sender.steps(folder, sender));

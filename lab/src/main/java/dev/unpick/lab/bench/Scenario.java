@@ -1,6 +1,7 @@
 package dev.unpick.lab.bench;
 
 import dev.unpick.lab.apps.BenchApp;
+import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
@@ -62,6 +63,11 @@ abstract class Scenario extends TerminalCommand {
   /** What to do between the load and the cluster's start. */
   void afterLoading(Testbed bed) throws IOException, InterruptedException {}
 
+  /** The machines that share the traffic, if this one does not send it all. */
+  @Nullable Senders senders(Firm firm) {
+    return null;
+  }
+
   /** Whether processes are killed during the repair. */
   boolean kills() {
     return options.killEverySeconds != null;
@@ -102,6 +108,10 @@ abstract class Scenario extends TerminalCommand {
       giveHistory(trial);
       Meters meters = trial.meter(kills());
       afterLoading(trial.bed());
+      Senders senders = senders(workload.firm());
+      if (senders != null) {
+        trial.sendWith(senders);
+      }
       Traffic traffic =
           trial.startCluster(options.noReferences ? options.rate : References.BURST_RATE);
       if (options.mirror != null) {

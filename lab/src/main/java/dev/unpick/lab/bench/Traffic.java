@@ -8,10 +8,12 @@ import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.Everyday;
 import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.api.Problem;
 import dev.unpick.terminal.Words;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -31,7 +33,10 @@ public final class Traffic implements AutoCloseable {
   private final Firm firm;
   private final Acknowledgements acknowledgements;
   private final List<LoadGenerator> live = new ArrayList<>();
+  private final String stream;
+  private final List<Senders.Sent> others = new ArrayList<>();
   private BooleanSupplier drilling = () -> false;
+  private int senders = 1;
   private int stretches;
 
   Traffic(Testbed bed, Firm firm, int peakRate) {
@@ -39,16 +44,27 @@ public final class Traffic implements AutoCloseable {
         bed.access(),
         firm,
         peakRate,
-        Long.toString(Span.nowMicros() / 1000 % 46_656, Character.MAX_RADIX));
+        Long.toString(Span.nowMicros() / 1000 % 46_656, Character.MAX_RADIX), "live");
     drilling = () -> NodeMetrics.anyDrills(bed);
   }
 
-  /** The name sets its idempotency keys apart from other senders'. */
-  Traffic(Access access, Firm firm, int peakRate, String name) {
+  /** The name sets its idempotency keys apart from other senders', and the stream its orders. */
+  private Traffic(Access access, Firm firm, int peakRate, String name, String stream) {
     Firm.principals().parallelStream().forEach(access::token);
     this.gateway = access.gateway(threads(peakRate));
     this.firm = firm;
     this.acknowledgements = new Acknowledgements(name);
+    this.stream = stream;
+  }
+
+  /** Of a machine that sends beside the run. */
+  static Traffic ofSender(int number, Access access, Firm firm, int peakRate) {
+    return new Traffic(access, firm, peakRate, "sender-" + number, "sender" + number + "-");
+  }
+
+  /** From now on this machine sends one such share of the ordinary traffic. */
+  void shareAmong(int count) {
+    senders = count;
   }
 
   /**
@@ -71,7 +87,7 @@ public final class Traffic implements AutoCloseable {
 
   private double warmUpStep(int rate, Consumer<String> progress) {
     Span span = Span.starting(Span.nowMicros(), WARM_UP_STEP);
-    Schedule schedule = everyday().live(rate, span.fromMicros());
+    Schedule schedule = ordinary(rate, span.fromMicros());
     double p99 =
         live(gateway).play(schedule, span, threads(rate)).latencies().percentileMillis(span, 99);
     progress.accept("Warming up: %s writes a second, p99 %s ms".formatted(Words.number(rate), p99));
@@ -83,16 +99,20 @@ public final class Traffic implements AutoCloseable {
     long now = Span.nowMicros();
     Schedule schedule =
         Schedule.all(
-            everyday().live(rate, now),
+            ordinary(rate, now),
             workload.awayFromDamage(rate, now),
             workload.onDamage(rate, now).onDamage());
     return live(gateway).start(schedule, now, threads(rate));
   }
 
+  LoadGenerator startOrdinary(int rate) {
+    return startWatched(rate, UnaryOperator.identity());
+  }
+
   /** Starts ordinary traffic, through something that watches it. */
   LoadGenerator startWatched(int rate, UnaryOperator<Gateway> watcher) {
     long now = Span.nowMicros();
-    return live(watcher.apply(gateway)).start(everyday().live(rate, now), now, threads(rate));
+    return live(watcher.apply(gateway)).start(ordinary(rate, now), now, threads(rate));
   }
 
   /**
@@ -109,14 +129,45 @@ public final class Traffic implements AutoCloseable {
   }
 
   long unserved() {
-    return live.stream().mapToLong(LoadGenerator::unserved).sum();
+    return live.stream().mapToLong(LoadGenerator::unserved).sum()
+        + others.stream().mapToLong(Senders.Sent::unserved).sum();
+  }
+
+  /** What a sender tells the run, given its generator at the full rate. */
+  Senders.Sent sent(LoadGenerator steady) {
+    return new Senders.Sent(
+        steady.latencies().tenths(),
+        steady.refusals(),
+        unserved(),
+        gateway.longestRefusalsMillis(),
+        gateway.refusedAwayFromDamage());
+  }
+
+  void include(Senders.Sent sent, Acknowledgements theirs) {
+    others.add(sent);
+    acknowledgements.include(theirs);
+  }
+
+  /** The tasks that ended without being saved, here and at the other senders. */
+  Map<Problem, Long> refusals(LoadGenerator steady) {
+    Map<Problem, Long> all = steady.refusals();
+    for (Senders.Sent sent : others) {
+      sent.refusals().forEach((problem, count) -> all.merge(problem, count, Long::sum));
+    }
+    return all;
   }
 
   void reportRefusals(Figures figures) {
+    Map<String, Long> longest = gateway.longestRefusalsMillis();
+    long away = gateway.refusedAwayFromDamage();
+    for (Senders.Sent sent : others) {
+      sent.longestRefusalsMillis().forEach((kind, most) -> longest.merge(kind, most, Math::max));
+      away += sent.refusedAwayFromDamage();
+    }
     figures
-        .put("longest_refusal_ms", gateway.longestRefusalMillis())
-        .put("longest_refusals_ms", gateway.longestRefusalsMillis())
-        .put("refused_away_from_damage", gateway.refusedAwayFromDamage());
+        .put("longest_refusal_ms", longest.values().stream().reduce(0L, Math::max))
+        .put("longest_refusals_ms", longest)
+        .put("refused_away_from_damage", away);
   }
 
   @Override
@@ -129,8 +180,12 @@ public final class Traffic implements AutoCloseable {
     return live.getLast();
   }
 
+  private Schedule ordinary(int rate, long fromMicros) {
+    return everyday().live((double) rate / senders, fromMicros);
+  }
+
   private Everyday everyday() {
-    return new Everyday(firm, "live" + ++stretches);
+    return new Everyday(firm, stream + ++stretches);
   }
 
   private static int threads(int rate) {

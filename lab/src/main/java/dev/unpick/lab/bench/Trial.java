@@ -39,6 +39,7 @@ public final class Trial implements AutoCloseable {
   private @Nullable StatusWatch statuses;
   private @Nullable Meters meters;
   private @Nullable MirrorWatch mirror;
+  private @Nullable Senders senders;
   private long liveSinceMicros;
   private long trafficEndMicros;
   private boolean right;
@@ -93,12 +94,21 @@ public final class Trial implements AutoCloseable {
     return meters;
   }
 
+  /** Other machines will send their shares of the traffic. Call it before the start. */
+  void sendWith(Senders all) throws IOException {
+    all.announce(bed.folder(), terminal);
+    senders = all;
+  }
+
   /** Starts the nodes and the clients, for traffic up to a rate. */
   public Traffic startCluster(int peakRate) {
     long start = Span.nowMicros();
     bed.start(terminal);
     figures.put("ready_s", Span.since(start).seconds());
     traffic = new Traffic(bed, workload.firm(), peakRate);
+    if (senders != null) {
+      traffic.shareAmong(senders.count());
+    }
     return traffic;
   }
 
@@ -147,7 +157,7 @@ public final class Trial implements AutoCloseable {
   }
 
   /** Waits for the providers, stops the traffic, and notes the repair's figures. */
-  public void finishRepair(RepairClock clock) throws InterruptedException {
+  public void finishRepair(RepairClock clock) throws IOException, InterruptedException {
     long deadline = Span.starting(Span.nowMicros(), TRAFFIC_WHILE_DRAINING).toMicros();
     clock.await(
         view -> view.settled() || (RepairClock.isDone(view) && Span.nowMicros() > deadline));
@@ -157,8 +167,14 @@ public final class Trial implements AutoCloseable {
     Span whole = Span.since(liveSinceMicros);
     trafficEndMicros = whole.toMicros();
     LoadGenerator generator = Objects.requireNonNull(live);
+    if (senders != null) {
+      senders.askToStop(terminal);
+    }
     generator.close();
     RepairView repair = clock.await(RepairView::settled);
+    if (senders != null) {
+      senders.collect(bed.folder(), traffic(), generator, terminal);
+    }
     figures
         .put("repair_s", clock.untilDone().seconds())
         .put("blocked_s", clock.untilBlocked().seconds())
@@ -239,7 +255,7 @@ public final class Trial implements AutoCloseable {
         .put("live_p99_ms_during", latencies.percentileMillis(during, 99))
         .put("near_damage_p99_ms", latencies.nearDamagePercentileMillis(during, 99))
         .put("least_second_share", latencies.leastSecondShare(during))
-        .put("live_refusals", generator.refusals())
+        .put("live_refusals", traffic().refusals(generator))
         .put("latency_series", latencies.series(whole, during.fromMicros()));
     traffic().reportRefusals(figures);
   }

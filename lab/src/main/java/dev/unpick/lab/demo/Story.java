@@ -150,7 +150,7 @@ final class Story {
     bed.nodes().awaitReady(terminal::progress);
   }
 
-  private void showResult(RepairClock clock) throws InterruptedException {
+  private void showResult(RepairClock clock) throws IOException, InterruptedException {
     chapter("What is left");
     trial.finishRepair(clock);
     Figures figures = trial.figures();

@@ -3,7 +3,10 @@ package dev.unpick.lab.load;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.unpick.model.api.Problem;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +16,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -38,6 +42,35 @@ public final class Latencies {
   @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   public record Second(
       long second, long writes, double p50Ms, double p99Ms, double maxMs, double nearDamageP99Ms) {}
+
+  /** One bucket, for another process. The histograms are in HdrHistogram's text form. */
+  public record Tenth(
+      long fromMicros, String clear, String nearDamage, long scheduled, long acknowledged) {}
+
+  /** Call it once all requests have ended. */
+  public List<Tenth> tenths() {
+    return buckets.entrySet().stream()
+        .map(
+            one ->
+                new Tenth(
+                    one.getKey() * BUCKET_MICROS,
+                    encode(one.getValue().clear()),
+                    encode(one.getValue().nearDamage()),
+                    one.getValue().scheduled().sum(),
+                    one.getValue().acknowledged().sum()))
+        .toList();
+  }
+
+  /** Adds another sender's requests, whose clock must agree with this one. */
+  public void include(List<Tenth> tenths) {
+    for (Tenth tenth : tenths) {
+      Bucket bucket = bucket(tenth.fromMicros());
+      bucket.clear().add(decode(tenth.clear()));
+      bucket.nearDamage().add(decode(tenth.nearDamage()));
+      bucket.scheduled().add(tenth.scheduled());
+      bucket.acknowledged().add(tenth.acknowledged());
+    }
+  }
 
   /** Latency counts at the time that a request was due, and an acknowledgement when it came. */
   void record(long dueMicros, long endedMicros, boolean nearDamage, Gateway.Result result) {
@@ -129,6 +162,20 @@ public final class Latencies {
     return buckets.computeIfAbsent(
         micros / BUCKET_MICROS,
         _ -> new Bucket(histogram(), histogram(), new LongAdder(), new LongAdder()));
+  }
+
+  private static String encode(Histogram histogram) {
+    var bytes = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+    int length = histogram.encodeIntoCompressedByteBuffer(bytes);
+    return Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), length));
+  }
+
+  private static Histogram decode(String text) {
+    try {
+      return Histogram.fromString(text);
+    } catch (DataFormatException e) {
+      throw new IllegalArgumentException("A sender's latencies are damaged", e);
+    }
   }
 
   private static Histogram histogram() {

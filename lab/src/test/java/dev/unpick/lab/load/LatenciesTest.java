@@ -25,6 +25,23 @@ class LatenciesTest {
   }
 
   @Test
+  void anotherSendersRequestsCountLikeItsOwn() {
+    var other = new Latencies();
+    other.record(0, 2_000_000, false, SAVED);
+    other.record(0, 500_000, true, SAVED);
+    for (int i = 0; i < 2; i++) {
+      latencies.record(0, 1000, false, SAVED);
+    }
+
+    latencies.include(other.tenths());
+
+    assertThat(latencies.percentileMillis(RUN, 50)).isEqualTo(1.0);
+    assertThat(latencies.percentileMillis(RUN, 100)).isBetween(2000.0, 2020.0);
+    assertThat(latencies.nearDamagePercentileMillis(RUN, 100)).isBetween(500.0, 505.0);
+    assertThat(latencies.leastSecondShare(RUN)).isEqualTo(0.75);
+  }
+
+  @Test
   void aWriteThatWasGivenUpIsOwedAndARejectedOneIsNot() {
     latencies.record(0, 10, false, SAVED);
     latencies.record(0, 10, false, new Gateway.Refused(Problem.REJECTED, ""));
