@@ -99,7 +99,7 @@ public final class Stores implements AutoCloseable {
 
   /** Other hosts need to return only one replica of each group. */
   private static Opened furthest(Testbed bed, GroupSpec group) {
-    long share = Runtime.getRuntime().maxMemory() / 2 / bed.cluster().groups().size();
+    long share = Runtime.getRuntime().maxMemory() / 8 / bed.cluster().groups().size();
     StoreOptions options = StoreOptions.ofMemory(Math.clamp(share, LEAST_BYTES, MOST_BYTES));
     List<Opened> replicas =
         bed.storeFolders(group).stream()

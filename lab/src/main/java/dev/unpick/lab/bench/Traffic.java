@@ -44,7 +44,8 @@ public final class Traffic implements AutoCloseable {
         bed.access(),
         firm,
         peakRate,
-        Long.toString(Span.nowMicros() / 1000 % 46_656, Character.MAX_RADIX), "live");
+        Long.toString(Span.nowMicros() / 1000 % 46_656, Character.MAX_RADIX),
+        "live");
     drilling = () -> NodeMetrics.anyDrills(bed);
   }
 
