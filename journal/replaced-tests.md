@@ -487,3 +487,8 @@ Now an added call does not count as having run in another's place if all of thes
 | Check | Change | Verdict |
 |---|---|---|
 | `MovesArePermitted` | A label's fee may also be charged to the latest repair that asked for that label | [The old one was wrong](bugs/a-fee-and-an-expired-call.md). The fee must still fit one causing repair's approval, and uses it up |
+| Oracle: `Trial.byValues` | An earlier release's hold must have results that the action once had, and counts as unproven | Stricter. `ForgedHoldsTest` has a hold at invented results. Which of its earlier results it has is still the engine's word, since 0.6.0 had another rule |
+| Oracle: `Audit.checkRevisions` | The second revision that marks a refusal is allowed only in an earlier release's repair | As strict as it was for this release. `UndoneRejectionTest` now has the form, and two that must fail |
+| `OutsideDecisions` | An upgrade from 0.3.0 excuses only effects that an action or a repair from before it has left open | Stricter: it had excused any in the whole run |
+| `Reach` | Nothing | It excuses what the manual's rule for outages does. To be stricter, the engine would have to promise more |
+| `lab/planted-faults/run` | It reads the result of a patch that names one method of a test | It would have called those three missed |

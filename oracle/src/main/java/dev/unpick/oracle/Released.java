@@ -103,7 +103,7 @@ final class Released {
   }
 
   /** Whether some results are others, but for what depends on the rows that their writes meet. */
-  private static boolean isMadeOf(Run held, Run source) {
+  static boolean isMadeOf(Run held, Run source) {
     if (!held.isDone() || !source.isDone()) {
       return held.isDone() == source.isDone();
     }

@@ -116,7 +116,8 @@ final class Trial {
 
   /**
    * An earlier release had other rules for what is in doubt, and for what that keeps. Its questions
-   * stand as it left them, and whatever it did not ask about must be a true replay.
+   * stand as it left them, a hold must have results that the action once had, and whatever it did
+   * not ask about must be a true replay.
    */
   private Judgement byValues(Revision latest) {
     Doubt doubt = latest.doubt();
@@ -125,7 +126,12 @@ final class Trial {
     }
     var left =
         new Judgement(subject.recorded().current(), doubt.cause(), doubt.kept(), false, false);
-    return doubt.held() ? left.onHold() : left;
+    return doubt.held() && onceHad(left.run()) ? left.onHold().unproven() : left;
+  }
+
+  private boolean onceHad(Run results) {
+    return subject.earlier().revisions().stream()
+        .anyMatch(it -> !it.isHeld() && Released.isMadeOf(results, it.run()));
   }
 
   /** A keep holds whether code comes or goes afterwards. */

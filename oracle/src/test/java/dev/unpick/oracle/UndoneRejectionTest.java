@@ -12,6 +12,7 @@ import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Batch;
@@ -76,8 +77,12 @@ final class UndoneRejectionTest {
   }
 
   private Report check(List<RepairView> repairs) {
+    return oracle(repairs).check();
+  }
+
+  private Oracle oracle(List<RepairView> repairs) {
     var stores = unpick.cluster().partitions().stream().map(Group::store).toList();
-    return Oracle.of(unpick.cluster().catalog(), stores, repairs).check();
+    return Oracle.of(unpick.cluster().catalog(), stores, repairs);
   }
 
   @ParameterizedTest
@@ -152,5 +157,23 @@ final class UndoneRejectionTest {
     Report earlier = check(Forgery.withoutWithheld(unpick.repairs()));
     assertThat(earlier.examples()).isEmpty();
     assertThat(earlier.exempt()).containsEntry(Oracle.Exemption.UNPROVEN, 1L);
+  }
+
+  @Test
+  void onlyTheRedoOfAnEarlierReleasesRepairMayReviseItAgain_andOnlyToMarkIt() {
+    ActionId purchase = requireNonNull(buyOnAWrongStock().action());
+    long repair = unpick.revoke("buyer").id();
+    Revision marked = requireNonNull(unpick.revised().get(purchase)).standing();
+    Group group = unpick.cluster().group(purchase.partition());
+    List<RepairView> repairs = unpick.repairs();
+    group.stop(0);
+    var spoiler = new Spoiler(group.store());
+
+    spoiler.revise(purchase, marked.with(Run.CANCELLED), marked);
+    assertThat(oracle(repairs).upgradedAfter(repair).check().examples()).isEmpty();
+    assertThat(check(repairs).wrongStatuses()).as("by this release").isOne();
+
+    spoiler.revise(purchase, marked, marked);
+    assertThat(oracle(repairs).upgradedAfter(repair).check().wrongStatuses()).isOne();
   }
 }

@@ -133,6 +133,15 @@ final class ForgedHoldsTest {
   }
 
   @Test
+  void unlessTheActionNeverHadThoseResults() {
+    RepairView holder = holdBehindAWithheldPrice();
+
+    Oracle oracle = Oracle.of(catalog, forged(1077, adding(77)).subList(1, 2), unpick.repairs());
+
+    assertThat(oracle.upgradedAfter(holder.id()).check().wrongStatuses()).isOne();
+  }
+
+  @Test
   void aHoldAtResultsThatNobodyHasApprovedIsWrong() {
     RepairView holder = holdBehindAWithheldPrice();
 

@@ -28,6 +28,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.local.StartCache;
@@ -40,8 +41,10 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -148,9 +151,11 @@ final class FaultRun implements AutoCloseable {
   }
 
   /** The file {@code rebooted} says that an upgrade has cost every replica its mark. */
-  private boolean hasBlackedOut(int partition) {
-    return Files.exists(bed.folder().resolve("rebooted"))
-        || (machines != null && machines.blackedOut().contains(partition));
+  private Predicate<OutsideEffect> mayHaveMetAReboot(List<RepairView> repairs) {
+    long upgradedMicros = bed.folder().resolve("rebooted").toFile().lastModified() * 1000;
+    Set<Integer> blackedOut = machines == null ? Set.of() : machines.blackedOut();
+    return OutsideDecisions.openSince(upgradedMicros, bed.inspector(), repairs)
+        .or(effect -> blackedOut.contains(effect.action().partition()));
   }
 
   /** Only the earlier release's own commands can give it orders, or read its repairs and status. */
@@ -244,7 +249,7 @@ final class FaultRun implements AutoCloseable {
     commander.audit(repairs);
     reportRepairs(repairs);
     figures.put("drained_s", board.longestSeconds());
-    OutsideDecisions.judge(bed.inspector(), this::hasBlackedOut, logbook);
+    OutsideDecisions.judge(bed.inspector(), mayHaveMetAReboot(repairs), logbook);
     Costs.judge(bed.inspector(), repairs, logbook);
     WaitingEffects.of(bed.inspector(), repairs)
         .needless()
