@@ -84,10 +84,18 @@ that had unblocked the agent. That agent's later actions were revoked and never 
 In seed 190548545654 a waiting revocation was stopped, and the coordinator lost the stop. Partitions report only that a repair is no longer open, so it was counted as ended, with its revocation taken to be in the log.
 It was not. The repair was shown as `done`, and had undone nothing. The check was right.
 
-The log has the proof, since a repair writes ahead before it publishes. So an approved repair that has not published here is judged after the merge. If the log lacks its change, it is discarded, as it was there, and listed as `lost`.
-So is a reinstatement whose revocation is still open. We argued against letting it go on, which would send the outside effects of an order that somebody had stopped.
-`LostEndsTest.oneThatWasStoppedBeforeItPublishedIsNotShownAsDone` failed before.
+The root is that "closed there" was read as "ended there", with two guesses from the last done epoch as exceptions. `LostStopsTest` found five more forms of it, such as a discarded plan
+that was shown as `done` because another repair had followed it, and a plan that was applied again and then ended without doing anything.
 
-The log cannot speak for a repair that changes no revocation, such as one of verdicts or a bare `unblock`. That still counts as ended.
+| Option | |
+|---|---|
+| Infer it from the lack of a write-ahead | Built, and taken back. It also discarded a plan that had been applied again, and says nothing about a repair that changes no revocation |
+| Write every repair ahead | Argued. The log would grow with each follow-up, and a repair of verdicts that had only begun to publish would count as whole |
+| List the discarded repairs in each directive | Argued. It needs no merge, but every directive and report would grow with a month's discards |
+| Let the repair go on | Argued. It would send the outside effects of an order that somebody had stopped |
+| **Note each discarding in the revocation log** | Chosen. About 20 bytes, once, as for the plan's block. Both guesses are deleted |
 
-**The fix for a lost stop (seed 190548545654) is taken back.** It also discarded a plan that an operator had applied again after the resume, and so failed `CoordinatorGoesBackTest`. It is kept as [a patch](patches/discard-after-a-lost-stop.patch), and must tell those two apart.
+A repair that is closed there has ended, unless the log says that it was discarded. Then it is discarded here too, unless it has had a later order, has published, or the note is from a side of a fork that was given up.
+Those go on whole. The two orders are compared by their clocks. A wrong clock only picks the other outcome, and the state that is shown is true in both.
+
+The reverse also happened: a plan that had been done in the lost time, and was discarded before any partition reported, stayed `discarded`. Its write-ahead now makes it `done`.

@@ -492,3 +492,7 @@ Now an added call does not count as having run in another's place if all of thes
 | `OutsideDecisions` | An upgrade from 0.3.0 excuses only effects that an action or a repair from before it has left open | Stricter: it had excused any in the whole run |
 | `Reach` | Nothing | It excuses what the manual's rule for outages does. To be stricter, the engine would have to promise more |
 | `lab/planted-faults/run` | It reads the result of a patch that names one method of a test | It would have called those three missed |
+
+## A lost discarding
+
+`RepairVerifierTest.norIsOneThatLostThePlansDiscarding` expected a discarded plan to be shown as `done`, which was the bug. It now expects `discarded`, with the same value and verdict. `verify`'s allowance for such plans is deleted.

@@ -2,47 +2,171 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A resume has lost what became of an amendment whose outside effects awaited approval. */
+/** A repair is discarded in only one of the coordinator's histories. Its state must be true. */
 final class LostStopsTest {
   private final TillAndLedger shop = new TillAndLedger();
   private final TestCluster unpick = shop.unpick;
+  private ActionId sale;
+
+  @BeforeEach
+  void sellSome() {
+    sale = unpick.as("clerk").call(TillAndLedger.SELL, new TillAndLedger.Sale("ann", "a")).action();
+    shop.sell("bot", "1");
+    shop.sell("clerk", "b");
+  }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void itStandsOnceItIsApprovedAgain(boolean wasStopped) {
-    shop.sell("clerk", "a");
-    var sale = unpick.as("clerk").call(TillAndLedger.SELL, new TillAndLedger.Sale("ann", "P"));
+  @ValueSource(booleans = {false, true})
+  void aRevocationThatWasStoppedBeforeItPublishedIsNotShownAsDone(boolean behindAnother) {
     shop.ledger.holdRepair(true);
-    var undo = List.of(Ruling.Verdict.cancel(sale.action()));
-    RepairView repair = unpick.order(new Control.Amend(unpick.author(), null, undo, false));
-    unpick.order(new Control.Apply(unpick.author(), repair.id(), 0L));
-    shop.ledger.holdRepair(false);
-    unpick.await(repair, RepairView.State.NEEDS_APPROVAL);
-    unpick.settle();
-    Group.Point withheld = shop.coordinator.point();
-    if (wasStopped) {
-      unpick.await(
-          unpick.order(new Control.Stop(unpick.author(), repair.id())), RepairView.State.STOPPED);
-    } else {
-      unpick.apply(repair);
+    if (behindAnother) {
+      unpick.startRevoking("idler");
     }
+    RepairView repair = unpick.startRevoking("bot");
     unpick.settle();
-    shop.coordinator.resumeFrom(withheld);
+    Group.Point point = shop.coordinator.point();
+    stop(repair);
+    shop.ledger.holdRepair(false);
+
+    resumeFrom(point);
+
+    assertIs(repair, RepairView.State.DISCARDED, "a1b");
+    unpick.revoke("bot");
+    assertBothHold("ab");
+  }
+
+  @Test
+  void norIsAReinstatementThatWasStoppedBehindItsRevocation() {
+    shop.ledger.holdRepair(true);
+    unpick.startRevoking("bot");
+    RepairView repair = unpick.order(new Control.Reinstate(unpick.author(), List.of("bot"), true));
+    unpick.settle();
+    Group.Point point = shop.coordinator.point();
+    stop(repair);
+
+    resumeFrom(point);
+    shop.ledger.holdRepair(false);
+
+    assertIs(repair, RepairView.State.DISCARDED, "ab");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norARepairThatChangesNoRevocation_thoughAnotherWasDoneAfterIt(boolean applied) {
+    RepairView plan = planCancelling();
+    shop.ledger.holdRepair(true);
+    if (applied) {
+      apply(plan);
+    }
+    Group.Point point = shop.coordinator.point();
+    stop(plan);
+    shop.ledger.holdRepair(false);
+    unpick.revoke("bot");
+
+    resumeFrom(point);
+
+    assertIs(plan, RepairView.State.DISCARDED, "ab");
+  }
+
+  @Test
+  void norOneWhoseWholeRecordIsLost() {
+    Group.Point point = shop.coordinator.point();
+    RepairView plan = unpick.plan("bot");
+    stop(plan);
+
+    resumeFrom(point);
+
+    assertIs(plan, RepairView.State.DISCARDED, "a1b");
+  }
+
+  @Test
+  void aPlanThatIsAppliedAfterItsDiscardingWasLostIsDoneWhole() {
+    RepairView plan = unpick.plan("bot");
+    Group.Point point = shop.coordinator.point();
+    stop(plan);
+
+    resumeUnheardFrom(point);
+    apply(plan);
+    unpick.cluster().partitions().forEach(Group::start);
+
+    assertIs(plan, RepairView.State.DONE, "ab");
+  }
+
+  @Test
+  void oneThatIsDiscardedAfterItsEndWasLostIsShownAsDone() {
+    RepairView plan = unpick.plan("bot");
+    Group.Point point = shop.coordinator.point();
+    unpick.apply(plan);
+
+    resumeUnheardFrom(point);
+    unpick.order(new Control.Stop(unpick.author(), plan.id()));
+    unpick.cluster().partitions().forEach(Group::start);
+
+    assertIs(plan, RepairView.State.DONE, "ab");
+  }
+
+  @Test
+  void aStopOnASideThatWasGivenUpLetsNobodyOff() {
+    shop.ledger.holdRepair(true);
+    RepairView repair = unpick.startRevoking("bot");
+    unpick.settle();
+    Group.Point fork = shop.coordinator.point();
+    resumeFrom(fork);
+    stop(repair);
+
+    resumeFrom(fork);
+    shop.ledger.holdRepair(false);
+
+    assertIs(repair, RepairView.State.DONE, "ab");
+  }
+
+  private RepairView planCancelling() {
+    var order =
+        new Control.Amend(unpick.author(), null, List.of(Ruling.Verdict.cancel(sale)), false);
+    return unpick.await(unpick.order(order), RepairView.State.PLANNED);
+  }
+
+  private void apply(RepairView plan) {
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+  }
+
+  private void stop(RepairView repair) {
+    unpick.order(new Control.Stop(unpick.author(), repair.id()));
+    unpick.advance(Duration.ofSeconds(1));
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DISCARDED);
+  }
+
+  private void resumeFrom(Group.Point point) {
+    shop.coordinator.resumeFrom(point);
     shop.coordinator.start();
     unpick.advance(Duration.ofSeconds(2));
+  }
 
-    unpick.apply(repair);
-    unpick.advance(Duration.ofSeconds(2));
+  private void resumeUnheardFrom(Group.Point point) {
+    unpick.cluster().partitions().forEach(partition -> partition.stop(0));
+    resumeFrom(point);
+  }
 
-    assertThat(List.of(shop.sold(), shop.posted())).containsOnly("a");
-    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
+  private void assertIs(RepairView repair, RepairView.State state, String items) {
+    unpick.advance(Duration.ofSeconds(5));
+    assertThat(unpick.show(repair).state()).isEqualTo(state);
+    assertThat(unpick.show(repair).orders().getLast().command()).isEqualTo("lost");
+    assertBothHold(items);
+  }
+
+  private void assertBothHold(String items) {
+    unpick.settle();
+    assertThat(shop.sold()).isEqualTo(items).isEqualTo(shop.posted());
   }
 }

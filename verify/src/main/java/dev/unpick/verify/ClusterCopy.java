@@ -101,26 +101,7 @@ public final class ClusterCopy {
 
   /** The same, with each revocation as far as it still holds after the orders that are lost. */
   List<RepairView> repairsInForce() {
-    return mayHaveLostOrders()
-        ? new LostPardons(archive, withoutLostDiscards()).applied()
-        : repairs;
-  }
-
-  /**
-   * A plan that has ended in a lost history counts as done, though it may have been discarded. Only
-   * a revision under its number shows that it was applied.
-   */
-  private List<RepairView> withoutLostDiscards() {
-    Set<Long> revisers = lostRevisers();
-    return repairs.stream()
-        .filter(
-            it ->
-                it.order() != 0
-                    || it.doneMicros() == 0
-                    || archive.hasOrdersOf(it.id())
-                    || revisers.contains(it.id())
-                    || it.rulings().stream().anyMatch(Ruling.OnPrincipal.class::isInstance))
-        .toList();
+    return mayHaveLostOrders() ? new LostPardons(archive, repairs).applied() : repairs;
   }
 
   RepairView doneRepair(long id) {

@@ -320,7 +320,6 @@ final class RepairVerifierTest {
     assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
   }
 
-  /** The coordinator cannot tell whether the plan was applied or discarded, and calls it done. */
   @Test
   void norIsOneThatLostThePlansDiscarding() {
     repair();
@@ -334,7 +333,7 @@ final class RepairVerifierTest {
           unpick.revoke("idle");
         });
 
-    assertThat(unpick.show(plan).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(unpick.show(plan).state()).isEqualTo(RepairView.State.DISCARDED);
     assertThat(unpick.get(shop.price, "salt")).isEqualTo(6);
     assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
   }

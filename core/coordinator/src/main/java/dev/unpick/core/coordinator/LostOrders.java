@@ -5,14 +5,14 @@ import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.loss.LeaderTerms;
 import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 
@@ -34,6 +34,7 @@ final class LostOrders {
   private final Lineage.Footing footing;
   private final long now;
   private final List<Long> noted = new ArrayList<>();
+  private final List<RevocationLog.Discard> discards = new ArrayList<>();
   private boolean recorded;
 
   /** Withheld here, and approved or taken back in the lost history. */
@@ -47,16 +48,46 @@ final class LostOrders {
   }
 
   /**
-   * No epoch above the shared ones means the same in both histories. Returns whether one that does
-   * not go on here may have published something, which other partitions may lack.
+   * Call it first. A lost discarding stands, unless the repair has had an order or published since.
+   *
+   * @param lost each with whether it is of this side of any fork
+   */
+  void takeOverDiscards(Map<RevocationLog.Discard, Boolean> lost) {
+    discards.addAll(repairStore.revocations().discards());
+    discards.addAll(lost.keySet());
+    lost.forEach(
+        (discard, isOfThisSide) -> {
+          Repair repair = repairStore.find(discard.repair());
+          if (repair != null && isOf(repair, discard) && repair.phase().isOpen()) {
+            note(repair);
+            repairStore.save(repair);
+            if (isOfThisSide && !hasOutlived(repair, discard)) {
+              repairStore.discard(repair);
+            }
+          }
+        });
+  }
+
+  private static boolean isOf(Repair repair, RevocationLog.Discard discard) {
+    return discard.repair() == repair.id && discard.createdMicros() == repair.createdMicros;
+  }
+
+  private static boolean hasOutlived(Repair repair, RevocationLog.Discard discard) {
+    return repair.phase().mayHavePublished()
+        || repair.endedBefore
+        || repair.orders.stream()
+            .anyMatch(it -> !it.command().equals("lost") && it.atMicros() > discard.atMicros());
+  }
+
+  /**
+   * No epoch that has begun there goes on, since its drafts may be of lost orders. Returns whether
+   * one may have published something, which other partitions may lack.
    */
   boolean takeOverNumbers(LeaderTerms.Issued common) {
     Directive.Standing theirs = footing.standing();
-    var publishing = new HashSet<Long>();
-    report.drafts().stream()
-        .filter(Report.Progress::applying)
-        .forEach(draft -> publishing.add(draft.epoch()));
-    boolean published = theirs.lastDone() > repairStore.coordinatorState().lastDone;
+    boolean published =
+        theirs.lastDone() > repairStore.coordinatorState().lastDone
+            || report.drafts().stream().anyMatch(Report.Progress::applying);
     report.withheld().forEach(id -> keepWithheld(id, common));
     letGo.addAll(
         repairStore.active(
@@ -85,11 +116,9 @@ final class LostOrders {
         continue;
       }
       boolean shared = !repair.overtakes() && repair.epoch() <= common.lastEpoch();
-      if (isOnlyDrafted(repair)) {
-        repairStore.attempts().redraft(repair);
-      } else if (!repair.overtakes() && goesOn(repair, shared)) {
-        publishing.remove(repair.epoch());
-      } else if (repair.phase().mayHavePublished() || (repair.phase().isApplying() && shared)) {
+      Report.Progress draft = report.progress(repair.epoch());
+      if (repair.phase().mayHavePublished()
+          || (repair.phase().isApplying() && shared && (draft == null || draft.applying()))) {
         repairStore.attempts().frontierIssued(repair);
         published = true;
       } else {
@@ -105,24 +134,20 @@ final class LostOrders {
     coordinatorState.horizon = Math.max(coordinatorState.horizon, theirs.horizon());
 
     recordUpTo(footing.obeyed().mark());
-    return published || !publishing.isEmpty();
+    return published;
   }
 
-  /** One that is open here has ended in the lost history, and later ones may have followed it. */
+  /**
+   * One that is open here is closed there. So it has ended, unless the log says that it was
+   * discarded.
+   */
   private void noteEnd(Repair repair, LeaderTerms.Issued common) {
-    // One that was only dropped there, and is publishing here, has to end with all its rulings.
-    boolean goesOn =
-        repair.phase().mayHavePublished()
-            && footing.standing().lastDone() <= repairStore.coordinatorState().lastDone;
-    if (goesOn || repair.endedBefore || report.withheld().contains(repair.id)) {
+    if (repair.endedBefore
+        || report.withheld().contains(repair.id)
+        || discards.stream().anyMatch(it -> isOf(repair, it))) {
       return;
     }
     boolean shared = repair.attempt != null && repair.epoch() <= common.lastEpoch();
-    if (repair.phase() == Phase.PLAN && shared && footing.standing().lastDone() < repair.epoch()) {
-      note(repair);
-      repairStore.discard(repair);
-      return;
-    }
     countAsEnded(repair);
     if (!repair.phase().mayHavePublished() && repair.attempt != null && !shared) {
       repairStore
@@ -157,7 +182,7 @@ final class LostOrders {
   private void finish(LostRevocations.Cut cut) {
     recordUpTo(cut.repair());
     Repair repair = repairStore.findOrThrow(cut.repair());
-    if (repair.createdMicros == cut.createdMicros() && repair.phase().isOpen()) {
+    if (repair.createdMicros == cut.createdMicros() && !repair.phase().isPublished()) {
       repair.mayHaveRunBefore = true;
       countAsEnded(repair);
     } else {
@@ -181,20 +206,6 @@ final class LostOrders {
       repairStore.hold(repair, Repair.Hold.UNCOUNTED);
       repairStore.save(repair);
     }
-  }
-
-  /** Such a draft may rest on orders that joined its plan in the lost history. */
-  private boolean isOnlyDrafted(Repair repair) {
-    Report.Progress progress = report.progress(repair.epoch());
-    return progress != null && !progress.applying() && !repair.phase().mayHavePublished();
-  }
-
-  private boolean goesOn(Repair repair, boolean shared) {
-    Report.Progress progress = report.progress(repair.epoch());
-    boolean applying = repair.phase().isApplying() || repair.hold == Repair.Hold.UNCOUNTED;
-    return progress != null
-        && applying
-        && (shared || Objects.requireNonNull(repair.attempt).hasFrontier());
   }
 
   void takeOverRevocations(List<PrincipalState> changed, Set<LostRevocations.Cut> finished) {
@@ -297,7 +308,8 @@ final class LostOrders {
       boolean withheld = report.withheld().contains(repair.id);
       if (withheld
           || (repair.id <= footing.obeyed().mark()
-              && !footing.standing().openRepairs().contains(repair.id))) {
+              && !footing.standing().openRepairs().contains(repair.id)
+              && discards.stream().noneMatch(it -> it.repair() == repair.id))) {
         repairStore.endUnseen(repair, now);
       }
       if (withheld) {

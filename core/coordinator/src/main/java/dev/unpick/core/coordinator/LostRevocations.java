@@ -13,6 +13,7 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +101,16 @@ final class LostRevocations {
       version = change.version();
     }
 
+    /** Those that are new here, each with whether it is of this side. */
+    Map<RevocationLog.Discard, Boolean> discards() {
+      var found = new LinkedHashMap<RevocationLog.Discard, Boolean>();
+      for (Step step : steps) {
+        step.change.discards().forEach(it -> found.putIfAbsent(it, knows(step.change.lineage())));
+      }
+      found.keySet().removeAll(log.discards());
+      return found;
+    }
+
     /** Every copy is then replaced with the result. */
     Merge merge(long digest) {
       Map<String, PrincipalState> states = new TreeMap<>();
@@ -138,10 +149,12 @@ final class LostRevocations {
       }
       states.values().removeIf(state -> state.equals(log.current().of(state.principal())));
       log.patchings().forEach(patchings::remove);
+      Set<RevocationLog.Discard> discards = discards().keySet();
       if (!states.isEmpty()
+          || !discards.isEmpty()
           || !patchings.isEmpty()
           || (!log.hasHad(digest) && version >= log.firstVersion())) {
-        log.replaceAll(version, List.copyOf(states.values()), patchings);
+        log.replaceAll(version, List.copyOf(states.values()), patchings, discards);
       }
       merged.put(digest, 0L);
       states.keySet().stream().map(cutShort::get).filter(Objects::nonNull).forEach(finished::add);

@@ -424,9 +424,12 @@ final class RepairStore {
     }
   }
 
+  /** The log notes it, or a coordinator that loses this could not tell it from an end. */
   void discard(Repair repair) {
     move(repair, Phase.DISCARDED);
     verdicts.dropPages(repair);
+    long at = repair.orders.getLast().atMicros();
+    revocations.append(new RevocationLog.Discard(repair.id, repair.createdMicros, at));
   }
 
   /** Every partition has reported its clock since it blocked the principals that this unblocks. */

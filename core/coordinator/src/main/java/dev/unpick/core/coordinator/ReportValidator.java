@@ -236,6 +236,7 @@ final class ReportValidator {
     }
     surveys.remove(partition);
     var lost = new LostOrders(repairStore, survey.report, survey.footing, now);
+    lost.takeOverDiscards(survey.log.discards());
     long lastDone = repairStore.coordinatorState().lastDone;
     boolean published = false;
     boolean wasAhead = isAhead(survey.footing);

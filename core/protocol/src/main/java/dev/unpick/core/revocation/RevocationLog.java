@@ -11,6 +11,7 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,9 +22,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * One group's copy of the numbered changes to who is revoked, and what is patched. Only the
- * coordinator makes them, so every copy is a prefix of its own, and any group can bring another up
- * to date. If it has gone back in time, the {@link #digest} shows which copies are not.
+ * One group's copy of the numbered changes to who is revoked, what is patched, and which repairs
+ * are discarded. Only the coordinator makes them, so every copy is a prefix of its own, and any
+ * group can bring another up to date. If it has gone back in time, the {@link #digest} shows which
+ * copies are not.
  */
 public final class RevocationLog {
   private static final int PRINCIPALS_PER_MESSAGE = 2000;
@@ -34,17 +36,19 @@ public final class RevocationLog {
    * @param whole it lists every principal, and stands for all changes before it
    * @param lineage when the coordinator that made it had last been resumed, or 0
    * @param patchings those that it adds, or all if it is whole
+   * @param discards the same
    */
   public record Change(
       long version,
       boolean whole,
       long lineage,
       List<PrincipalState> states,
-      List<Patching> patchings) {
+      List<Patching> patchings,
+      List<Discard> discards) {
     public static final Codec<Change> CODEC = new Codec<>(Change::write, Change::read);
 
     public Change(long version, boolean whole, List<PrincipalState> states) {
-      this(version, whole, 0, states, List.of());
+      this(version, whole, 0, states, List.of(), List.of());
     }
 
     /** Up to value format 4, the second number has only its lowest bit. */
@@ -52,6 +56,7 @@ public final class RevocationLog {
       out.number(change.version).number(change.lineage * 2 + (change.whole ? 1 : 0));
       PrincipalState.LIST.writer().accept(out, change.states);
       out.list(change.patchings, Patching.CODEC.writer());
+      out.list(change.discards, Discard::write);
     }
 
     /** One that release 0.6.0 stored ends with its states. */
@@ -60,7 +65,8 @@ public final class RevocationLog {
       long packed = in.number();
       List<PrincipalState> states = PrincipalState.LIST.reader().apply(in);
       List<Patching> patchings = in.hasMore() ? in.list(Patching.CODEC.reader()) : List.of();
-      return new Change(version, packed % 2 == 1, packed / 2, states, patchings);
+      List<Discard> discards = in.hasMore() ? in.list(Discard::read) : List.of();
+      return new Change(version, packed % 2 == 1, packed / 2, states, patchings, discards);
     }
 
     /** The same in every copy and every release. */
@@ -77,6 +83,9 @@ public final class RevocationLog {
       for (Patching each : patchings) {
         hash = Hashes.of(hash, each.createdMicros());
       }
+      for (Discard each : discards) {
+        hash = Hashes.of(Hashes.of(hash, each.createdMicros()), each.atMicros());
+      }
       return hash;
     }
   }
@@ -84,6 +93,17 @@ public final class RevocationLog {
   /** The patches that a repair makes or ends. They count once it has begun to publish. */
   public record Patching(long repair, long createdMicros, List<Ruling> rulings) {
     static final Codec<Patching> CODEC = Codec.json(Patching.class);
+  }
+
+  /** A repair that was closed before it had published anything. */
+  public record Discard(long repair, long createdMicros, long atMicros) {
+    private static void write(Encoder out, Discard it) {
+      out.number(it.repair).number(it.createdMicros).number(it.atMicros);
+    }
+
+    private static Discard read(Decoder in) {
+      return new Discard(in.number(), in.number(), in.number());
+    }
   }
 
   private final StateTable<Long, Change> changes;
@@ -97,6 +117,7 @@ public final class RevocationLog {
   private final Set<Long> hashes = new HashSet<>(Set.of(0L));
   private final Set<String> principals = new TreeSet<>();
   private final Set<Patching> patchings = new LinkedHashSet<>();
+  private final Set<Discard> discards = new LinkedHashSet<>();
 
   public RevocationLog(Staging staging) {
     changes =
@@ -135,6 +156,10 @@ public final class RevocationLog {
   /** Oldest first. */
   public List<Patching> patchings() {
     return List.copyOf(patchings);
+  }
+
+  public Set<Discard> discards() {
+    return Collections.unmodifiableSet(discards);
   }
 
   /** All that any change has named. */
@@ -182,17 +207,27 @@ public final class RevocationLog {
 
   public void append(List<PrincipalState> states, List<Patching> added) {
     if (!states.isEmpty() || !added.isEmpty()) {
-      take(List.of(new Change(version + 1, false, lineage, states, added)));
+      take(List.of(new Change(version + 1, false, lineage, states, added, List.of())));
     }
   }
 
+  public void append(Discard discard) {
+    take(List.of(new Change(version + 1, false, lineage, List.of(), List.of(), List.of(discard))));
+  }
+
   /** Makes a whole change, which a copy of up to another version takes too. */
-  public void replaceAll(long otherVersion, List<PrincipalState> changed, Set<Patching> added) {
+  public void replaceAll(
+      long otherVersion,
+      List<PrincipalState> changed,
+      Set<Patching> added,
+      Set<Discard> discarded) {
     patchings.addAll(added);
+    discards.addAll(discarded);
     Revocations next = current.with(changed);
     changed.forEach(state -> principals.add(state.principal()));
     List<PrincipalState> all = principals.stream().map(next::of).toList();
-    take(List.of(new Change(Math.max(version, otherVersion) + 1, true, lineage, all, patchings())));
+    long after = Math.max(version, otherVersion) + 1;
+    take(List.of(new Change(after, true, lineage, all, patchings(), List.copyOf(discards))));
   }
 
   /** Copies those of another group's changes that come next. */
@@ -213,7 +248,7 @@ public final class RevocationLog {
         next <= version && named < PRINCIPALS_PER_MESSAGE;
         next++) {
       page.add(Objects.requireNonNull(changes.get(next)));
-      named += page.getLast().states.size();
+      named += page.getLast().states.size() + page.getLast().discards.size();
     }
     return page;
   }
@@ -227,8 +262,10 @@ public final class RevocationLog {
     current = (change.whole ? Revocations.NONE : current).with(change.states);
     if (change.whole) {
       patchings.clear();
+      discards.clear();
     }
     patchings.addAll(change.patchings);
+    discards.addAll(change.discards);
     version = change.version;
     long hash = change.hash();
     digest = Hashes.of(change.whole ? 0 : digest, hash);
