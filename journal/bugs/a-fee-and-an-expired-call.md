@@ -38,10 +38,21 @@ Repair 3 did cause this fee: without it repair 6's label would have left, with a
 - Call `n9` of action `1893456000222314.6` ran in partition 2 at once. Forty days later every partition lost the end of its log. Neither the caller nor that run was lost.
 - Partition 2 searched for missing calls from `1893456000222313`. When the caller's page arrived, its horizon was `1894323675292252`, ten days later than that.
 - It found no record of the call, and ran it again.
-- The seed passes if it [takes no call whose caller is behind the horizon](../patches/fetch-no-expired-call.patch).
+- The seed passes if it takes no call whose caller is behind the horizon.
 
 **Root.** `CallRecovery.begin` holds the search to the horizon only once. If the horizon moves during the search, `receive` takes a call that it can no longer find for one that never ran.
 
-**Guesses.** The horizon was old because the loss took it back, or because it had not yet caught up with the idle days. The caller had not yet dropped its own record.
+**The trial patch was not enough.** It took no call whose caller was behind the horizon, and so would have skipped one that really was lost. `begin` did that already: `ExpiryAmidRecoveryTest` cuts two partitions apart after a resume, for longer than retention.
+A lost call then never ran, and a call whose caller was lost was never undone. We had guessed that the redo holds expiry back, but it does not wait for the search.
 
-**Before the patch is used.** It would skip a call that really was lost, if its caller expires during the search. `begin` does that already for older ones. Holding expiry back until the search ends would avoid both faults, and was not tried.
+**Fixed**, by two rules.
+
+- A missing record proves something only above the horizon of whoever misses it. The callee runs no call from behind its own. The caller offers none from behind its own, and takes no caller there for lost.
+- Nothing expires from the time that a partition finds a loss until every peer has answered it, and its links and searches are settled. A register carries that over to the next leader.
+
+| Option | Why not |
+|---|---|
+| Only hold expiry back | The horizon may have moved before the loss, and a partition that went back hears of that later |
+| Let the callee put off its own expiry | The caller has dropped the call by then, or will at any moment |
+
+**What no design recovers.** A call whose caller had expired before the callee lost it is in no store. That takes a survivor, or a call, that is older than retention. `history-lost` gives the time.

@@ -114,7 +114,7 @@ public final class Partition implements Machine, Outbox.Host, Repairs.Host {
     coordinatorClient =
         new CoordinatorClient(parts, reported, repairs, outbox, recovery, lastRestore, gate);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, lostCalls);
-    sentCalls = new SentCalls(parts);
+    sentCalls = new SentCalls(parts, () -> repairs.standing().horizon());
     requests =
         new Requests(
             parts, repairs, lookups, runner, coordinatorClient::isBlocked, this::requestVerdict);

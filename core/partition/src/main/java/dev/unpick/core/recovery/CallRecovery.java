@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * undone, since no revocation could reach them, and the client's retry would make them again.
  *
  * <p>Meanwhile it takes no packets from that source. Each step waits until the source's calls have
- * all run, so that history alone says which ones are here.
+ * all run, so that history alone says which ones are here. It says nothing of what is behind the
+ * horizon, which therefore stays where it is during a search.
  */
 public final class CallRecovery {
   static final int PAGE_RECORDS = 1024;
@@ -122,6 +123,10 @@ public final class CallRecovery {
                 Tables.Packets.CALL_MARKS,
                 source -> Keys.of(source.longValue()),
                 Codec.NUMBER);
+  }
+
+  boolean isUnderway() {
+    return !searches.get().isEmpty();
   }
 
   public boolean isUnderway(int source) {
@@ -238,7 +243,9 @@ public final class CallRecovery {
     }
     for (Delivery delivery : page.calls()) {
       var call = (Origin.Called) delivery.origin();
-      if (parts.history().call(call.parent(), call.index(), 0) == null) {
+      // A partition that went back may hear of the horizon only after its search has begun.
+      if (call.parent().clock() > horizon.getAsLong()
+          && parts.history().call(call.parent(), call.index(), 0) == null) {
         inbox.accept(delivery.againIf(search.lostCalls));
       }
     }

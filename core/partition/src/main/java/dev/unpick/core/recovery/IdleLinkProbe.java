@@ -3,6 +3,13 @@ package dev.unpick.core.recovery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Outputs;
 import dev.unpick.core.loss.HistoryCheck;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,17 +41,24 @@ final class IdleLinkProbe {
   /** The peers that have not been heard from since a loss. */
   private final ArrayDeque<Integer> unheard = new ArrayDeque<>();
 
+  /** Whether there are any. The next leader then asks everybody again. */
+  private final Register<Boolean> isAsking;
+
   private long pingedAt;
   private long visitedAt;
   private int visited;
 
-  IdleLinkProbe(Outputs post, HistoryCheck check, int self, int partitions, long now) {
+  IdleLinkProbe(Staging staging, Outputs post, HistoryCheck check, int self, int partitions, long now) {
     this.post = post;
     this.check = check;
     this.self = self;
     this.partitions = partitions;
     visited = self;
     visitedAt = now;
+    isAsking = staging.register(Spaces.PACKETS, Tables.Packets.ASKING_PEERS, new Codec<>(Encoder::flag, Decoder::flag), false);
+    if (isAsking.get()) {
+      pingEverybody();
+    }
   }
 
   /** Whether a peer has yet to confirm this leader. If so, it is asked to. */
@@ -59,10 +73,16 @@ final class IdleLinkProbe {
     return true;
   }
 
-  /** A lost history may have dealt with anybody. Under later leaders the peers' rounds find it. */
+  /** A lost history may have dealt with anybody. */
   void pingEverybody() {
     unheard.clear();
     IntStream.range(0, partitions - 1).forEach(step -> unheard.add((self + step) % partitions + 1));
+    isAsking.set(!unheard.isEmpty());
+  }
+
+  /** Whether some peer has yet to say what it remembers of a lost history. */
+  boolean isAsking() {
+    return isAsking.get();
   }
 
   void flush(long now) {
@@ -75,6 +95,9 @@ final class IdleLinkProbe {
         if (awaits(peer, now)) {
           unheard.add(peer);
         }
+      }
+      if (unheard.isEmpty()) {
+        isAsking.set(false);
       }
     }
     if (Math.abs(now - visitedAt) >= Math.max(SHORTEST_PAUSE_MICROS, partitions * ROUTINE_MICROS)) {

@@ -51,6 +51,7 @@ public final class Recovery implements HistoryCheck.Listener {
   private final LeaderTerms tenures;
   private final HistoryCheck check;
   private final IdleLinkProbe idleLinkProbe;
+  private final CallRecovery lostCalls;
   private final Alignment calls;
   private final Alignment outbox;
   private final Relay relay;
@@ -68,7 +69,7 @@ public final class Recovery implements HistoryCheck.Listener {
    */
   public Recovery(
       Parts parts,
-      CallRecovery recovery,
+      CallRecovery lostCalls,
       Links<?> outboxLinks,
       Repairs repairs,
       ObjLongConsumer<HistoryLost> doubtUnfinished,
@@ -77,6 +78,7 @@ public final class Recovery implements HistoryCheck.Listener {
     this.mayHaveRun = mayHaveRun;
     this.doubtUnfinished = doubtUnfinished;
     this.parts = parts;
+    this.lostCalls = lostCalls;
     this.repairs = repairs;
     horizon = repairs.standing().horizon();
     Staging staging = parts.staging();
@@ -92,7 +94,7 @@ public final class Recovery implements HistoryCheck.Listener {
     parts.coverage().heard(parts.id(), tenures.own(), List.of());
     check = new HistoryCheck(staging, post, tenures, parts.clock()::read, this);
     idleLinkProbe =
-        new IdleLinkProbe(post, check, parts.id(), parts.catalog().partitionCount(), now);
+        new IdleLinkProbe(staging, post, check, parts.id(), parts.catalog().partitionCount(), now);
     calls =
         new Alignment(
             staging,
@@ -100,7 +102,7 @@ public final class Recovery implements HistoryCheck.Listener {
             parts.calls(),
             post,
             check::lossSeenBy,
-            recovery::begin);
+            lostCalls::begin);
     // The outbox's messages are about a repair's changes, and were lost together with those.
     Alignment.Losses passOver = (peer, theirs) -> outboxLinks.passOver(peer, theirs.acknowledged());
     outbox =
@@ -285,8 +287,14 @@ public final class Recovery implements HistoryCheck.Listener {
         : relay.receive(message, now);
   }
 
-  /** The oldest action that a redo may soon need, or {@link Position#END}. */
+  /**
+   * The oldest action that a redo may soon need, or {@link Position#END}. Nothing may expire until
+   * the calls of a lost history have been compared with the peers'.
+   */
   public Position pin(long now) {
+    if (idleLinkProbe.isAsking() || !calls.unconfirmed().isEmpty() || lostCalls.isUnderway()) {
+      return Position.START;
+    }
     return window.pin(repairs.standing().lastDone(), now);
   }
 

@@ -13,13 +13,18 @@ import dev.unpick.model.history.Origin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 
 /** The caller's side of {@link CallRecovery}: what its history says that it has sent. */
 public final class SentCalls {
   private final Parts parts;
 
-  public SentCalls(Parts parts) {
+  /** What is behind it may be gone, or lack its revisions. A callee may know an older one. */
+  private final LongSupplier horizon;
+
+  public SentCalls(Parts parts, LongSupplier horizon) {
     this.parts = parts;
+    this.horizon = horizon;
   }
 
   /** Answers with the next page of the calls that a partition had acknowledged. */
@@ -30,7 +35,7 @@ public final class SentCalls {
     Delivery next = parts.calls().firstUnacknowledged(callee);
     var quota = Quota.page(CallRecovery.PAGE_RECORDS);
     var found = new ArrayList<Delivery>();
-    long reached = missing.afterClock();
+    long reached = Math.max(missing.afterClock(), horizon.getAsLong());
     for (byte[] record : parts.staging().store().records(reached, quota)) {
       Action action = HistoryCodec.ACTION.decode(record);
       reached = action.position().clock();
@@ -69,7 +74,7 @@ public final class SentCalls {
 
   public void serve(int callee, Frame.Callers callers) {
     List<Position> lost =
-        callers.callers().stream().filter(at -> parts.history().live(at) == null).toList();
+        callers.callers().stream().filter(at -> at.clock() > horizon.getAsLong() && parts.history().live(at) == null).toList();
     parts.post().send(callee, new Frame.LostCallers(callers.page(), lost));
   }
 
