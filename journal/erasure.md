@@ -68,7 +68,21 @@ An item of a question is hidden by its action's record. Three kinds of note name
 A plan's money now takes an erased key's receiver to hold what is right, as it does for a correction that another repair pays for. So the total, the limit and `repair cost` agree.
 Counting it in the cost but not in the total would have broken the rule that the two are equal, which `lab faults` checks.
 
+## An order that the coordinator loses
+
+If a partition was resumed from before an order together with the coordinator, its rows came back and nothing said so. Even the coordinator alone dropped the order from its list, so a later loss or restore would not have repeated it.
+
+Now each mandate has the stamp of the last erasure, and every partition stores and reports it. A stamp that the coordinator does not know raises a `history-lost` question. The question takes a stamp too, so it is asked again if it is lost itself.
+That costs each partition one log entry for an order, as a block does.
+
+| Option | Why not |
+|---|---|
+| Give every partition the keys, so that the order repeats by itself | It copies the personal data that is to go into every service. A new partition would have to take 46 days of orders before it served |
+| Read the parts back from the partitions | The part that matters is that of the partition which has lost it |
+| Ask after every resume of the coordinator | Most have lost no erasure, and many clusters have never had one |
+
+If every group that has heard of an order loses it, all stores are as if it had never been given, and no design can tell. Partitions have then lost history, so their `history-lost` gives the time, and says to give lost orders again.
+
 ## Not done
 
-- If the coordinator and a partition are both resumed from before an order, it is lost.
 - Any erasure has every replica rewrite its values, since calls and look-ups carry keys everywhere. That was not timed on a large store.

@@ -1,6 +1,6 @@
 # A fee with too few approvals, and an expired call that runs again
 
-**Both are open.** The simulator found them: `./unpick lab simulate --seeds 1 --seed S --trace`. Each trial fix ran on its own seed only, has no test, and has had no second reader.
+The simulator found them: `./unpick lab simulate --seeds 1 --seed S --trace`.
 
 ## 190548550663: the check was wrong
 

@@ -22,6 +22,7 @@ import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Erasure;
 import dev.unpick.model.view.FeedPage;
 import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
@@ -37,6 +38,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ann is erased, and all that is hers has the word "secret" in it. Bob stays. */
 class ErasureTest {
@@ -304,6 +307,57 @@ class ErasureTest {
     assertThat(inspect().erasures(Long.MAX_VALUE, 9))
         .allMatch(it -> it.state() == Erasure.State.ERASED);
     assertThat(unpick.exists(CUSTOMERS, ANN)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrderThatTheCoordinatorAndItsPartitionBothLoseIsAskedFor(boolean anotherComesFirst) {
+    MemoryCluster cluster = unpick.cluster();
+    unpick.erase(EVERYWHERE, "a");
+    Group partition = cluster.partitionOf("shop", ANN);
+    Group.Point before = partition.point();
+    Group.Point unordered = cluster.coordinator().point();
+    unpick.erase(List.of("shop"), ANN);
+
+    cluster.partitions().forEach(it -> it.stop(0));
+    partition.resumeFrom(before);
+    cluster.coordinator().resumeFrom(unordered);
+    cluster.coordinator().start();
+    if (anotherComesFirst) {
+      unpick.startErasing(EVERYWHERE, "b");
+    }
+    cluster.partitions().forEach(Group::start);
+    unpick.advance(Duration.ofSeconds(10));
+
+    assertThat(notesAboutErasures()).singleElement().asString().contains("Give each again");
+    unpick.erase(List.of("shop"), ANN);
+    assertThat(unpick.exists(CUSTOMERS, ANN)).isFalse();
+    unpick.questions().forEach(unpick::close);
+    cluster.coordinator().restart();
+    unpick.advance(Duration.ofSeconds(10));
+    assertThat(unpick.questions()).isEmpty();
+  }
+
+  @Test
+  void butNoneIfTheCoordinatorHasLostOnlyOtherThings() {
+    unpick.erase(EVERYWHERE, ANN);
+    Group coordinator = unpick.cluster().coordinator();
+    Group.Point before = coordinator.point();
+    unpick.revoke("bot");
+
+    coordinator.resumeFrom(before);
+    coordinator.start();
+    unpick.advance(Duration.ofSeconds(10));
+
+    assertThat(notesAboutErasures()).isEmpty();
+  }
+
+  private List<String> notesAboutErasures() {
+    return unpick.questions().stream()
+        .flatMap(question -> unpick.listed(question).stream())
+        .map(QuestionItem::note)
+        .filter(note -> note.contains("erasure"))
+        .toList();
   }
 
   @Test

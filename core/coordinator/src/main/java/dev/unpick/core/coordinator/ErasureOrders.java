@@ -94,8 +94,7 @@ final class ErasureOrders {
       return repeated(erasures.order(first), places, keys);
     }
     orders.requireValid(author);
-    long last = erasures.lastId();
-    long stamp = Math.max(now, last == 0 ? 0 : erasures.order(last).stamp() + 1);
+    long stamp = Math.max(now, erasures.lastStamp() + 1);
     Map<Integer, Part> parts = divide(stamp, command.backupMicros(), places, keys);
     long subject = Hashes.of(0, Json.write(List.of(places, keys)));
     endorsements.requireForErasure(author, subject, now);

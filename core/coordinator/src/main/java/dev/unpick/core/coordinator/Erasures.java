@@ -2,11 +2,13 @@ package dev.unpick.core.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Purges;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.ErasureCommand.Order;
 import dev.unpick.model.api.ErasureCommand.Part;
 import dev.unpick.model.codec.Codec;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -27,11 +30,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the orders to erase, and hands each partition the parts that it lacks. So one that has gone
- * back in time gets them again. The keys are kept only for as long as that can happen.
+ * back in time gets them again. The keys are kept only for as long as that can happen. If the
+ * coordinator has gone back, any partition can tell that an order is missing, but not its keys.
  */
 final class Erasures {
   private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
   private static final long LOOK_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+  private static final Control.Author AUTHOR =
+      new Control.Author("$unpick", "A resume or a restore has lost orders to erase", "");
 
   private final StateTable<Long, Order> orders;
   private final StateTable<PartId, Part> parts;
@@ -41,6 +48,7 @@ final class Erasures {
   /** By partition, the stamps of the orders that are not retired, oldest first. */
   private final Map<Integer, List<Long>> stamps = new HashMap<>();
 
+  private final TreeSet<Long> liveStamps = new TreeSet<>();
   private final Map<Integer, Lineage.Footing> heard = new HashMap<>();
   private List<Order> retiring = List.of();
   private byte @Nullable [] blankingFrom;
@@ -55,8 +63,10 @@ final class Erasures {
   /**
    * @param retired the orders up to this id have no keys any more
    * @param cleared each partition's {@link Lineage.Footing#cleared} at the last purge
+   * @param settled an order up to this stamp is live, retired, or has been asked about as lost
    */
-  private record Books(long last, long retired, long tidiedMicros, Map<Integer, Long> cleared) {}
+  private record Books(
+      long last, long retired, long tidiedMicros, Map<Integer, Long> cleared, long settled) {}
 
   Erasures(Staging staging) {
     orders =
@@ -73,7 +83,7 @@ final class Erasures {
             Spaces.CONTROL,
             Tables.Control.ERASURE_BOOKS,
             Codec.json(Books.class),
-            new Books(0, 0, 0, Map.of()));
+            new Books(0, 0, 0, Map.of(), 0));
     purges = staging.register(Spaces.META, Tables.Meta.PURGES, Codec.NUMBER, 0L);
     live().forEach(this::index);
   }
@@ -83,6 +93,7 @@ final class Erasures {
   }
 
   private void index(Order order) {
+    liveStamps.add(order.stamp());
     order.partitions().forEach(it -> stampsOf(it).add(order.stamp()));
   }
 
@@ -94,6 +105,11 @@ final class Erasures {
     return books.get().last;
   }
 
+  /** Of the last order, or of the last question about lost ones. */
+  long lastStamp() {
+    return Math.max(books.get().settled, liveStamps.isEmpty() ? 0 : liveStamps.last());
+  }
+
   Order order(long id) {
     return requireNonNull(orders.get(id));
   }
@@ -102,7 +118,7 @@ final class Erasures {
   Order add(Order given, Map<Integer, Part> byPartition) {
     Books old = books.get();
     Order order = given.as(old.last + 1, null);
-    books.set(new Books(order.id(), old.retired, old.tidiedMicros, old.cleared));
+    books.set(new Books(order.id(), old.retired, old.tidiedMicros, old.cleared, old.settled));
     orders.put(order.id(), order);
     byPartition.forEach((partition, part) -> parts.put(new PartId(part.stamp(), partition), part));
     index(order);
@@ -121,6 +137,27 @@ final class Erasures {
 
   private Part partOf(long stamp, int partition) {
     return requireNonNull(parts.get(new PartId(stamp, partition)));
+  }
+
+  /** One question covers all that are missing by now, whichever partitions have heard of them. */
+  void askAboutLost(Lineage.Footing footing, RepairStore repairs, long now) {
+    Books old = books.get();
+    long lost =
+        LongStream.of(footing.erasure(), footing.lastErasure())
+            .filter(stamp -> stamp > old.settled && !liveStamps.contains(stamp))
+            .max()
+            .orElse(0);
+    if (lost == 0) {
+      return;
+    }
+    books.set(new Books(old.last, old.retired, old.tidiedMicros, old.cleared, Math.max(now, lost)));
+    Repair record = repairs.create(Repair.Kind.LOST, List.of(), AUTHOR, now);
+    repairs.discard(record);
+    String note =
+        ("The coordinator has lost an erasure of about %s, and may have lost more. Their rows may"
+                + " be back. Give each again that `unpick erasures` does not list")
+            .formatted(HistoryLost.time(lost));
+    repairs.questions().add(LossQuestions.of(record.id), null, note, now);
   }
 
   void hear(int partition, Lineage.Footing footing) {
@@ -171,7 +208,10 @@ final class Erasures {
       reports.saveAnew();
     }
     long retired = old.retired + retiring.size();
+    long settled = old.settled;
     for (Order order : retiring) {
+      settled = Math.max(settled, order.stamp());
+      liveStamps.remove(order.stamp());
       orders.put(order.id(), order.as(order.id(), now));
       for (int partition : order.partitions()) {
         parts.put(new PartId(order.stamp(), partition), null);
@@ -181,7 +221,7 @@ final class Erasures {
     var cleared = new TreeMap<>(old.cleared);
     heard.forEach((it, footing) -> cleared.compute(it, (_, _) -> nullIfZero(footing.cleared())));
     if (retired > old.retired || !cleared.equals(old.cleared)) {
-      books.set(new Books(old.last, retired, now, cleared));
+      books.set(new Books(old.last, retired, now, cleared, settled));
       purges.set(Purges.next(purges.get(), now));
     }
   }

@@ -119,6 +119,7 @@ final class ReportValidator {
         lastRestore.forNewcomers(),
         erasures.nextFor(partition),
         erasures.takenBy(partition),
+        erasures.lastStamp(),
         erasures.purges());
   }
 
@@ -134,6 +135,7 @@ final class ReportValidator {
     if (!isAhead(footing) && lostRevocations.knows(footing.digest())) {
       vetted.put(partition, footing.obeyed());
       closeStrayEpochs(report);
+      erasures.askAboutLost(footing, repairStore, now);
       if (footing.lossFoundAt() > heededOf(partition).foundAt) {
         lossReports.add(new LossReports.Loss(partition, report, footing), now);
         heedLosses(now);

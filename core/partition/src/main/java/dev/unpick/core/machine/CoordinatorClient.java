@@ -231,6 +231,7 @@ final class CoordinatorClient {
       reportAgain();
       return;
     }
+    parts.erased().witness(mandate.lastErasure());
     if (!directive.version().replaces(obeyed.get()) || directive.leader() != recovery.tenure()) {
       return;
     }
@@ -419,7 +420,8 @@ final class CoordinatorClient {
             parts.loss().get(),
             parts.loss().left(),
             parts.erased().taken(),
-            parts.erased().cleared());
+            parts.erased().cleared(),
+            parts.erased().witnessed());
     sender.send(report, footing, now);
   }
 }

@@ -67,6 +67,7 @@ public final class ErasedKeys {
 
   private final Register<Long> taken;
   private final Register<Long> cleared;
+  private final Register<Long> witnessed;
 
   /** Each replica watches it in its store. */
   private final Register<Long> purges;
@@ -97,6 +98,7 @@ public final class ErasedKeys {
     exposed = staging.register(Spaces.META, Tables.Meta.ERASURES_EXPOSED, Codec.NUMBERS, List.of());
     taken = staging.register(Spaces.META, Tables.Meta.ERASURES_TAKEN, Codec.NUMBER, 0L);
     cleared = staging.register(Spaces.META, Tables.Meta.ERASURES_CLEARED, Codec.NUMBER, 0L);
+    witnessed = staging.register(Spaces.META, Tables.Meta.ERASURES_HEARD, Codec.NUMBER, 0L);
     purges = staging.register(Spaces.META, Tables.Meta.PURGES, Codec.NUMBER, 0L);
     hasQueue = any();
   }
@@ -120,6 +122,18 @@ public final class ErasedKeys {
 
   public long cleared() {
     return cleared.get();
+  }
+
+  /** The latest stamp that it has heard of, whoever the order was for. */
+  public long witnessed() {
+    return witnessed.get();
+  }
+
+  /** Call it only once the coordinator has seen the last, in case it has lost that one. */
+  public void witness(long stamp) {
+    if (stamp > witnessed.get()) {
+      witnessed.set(stamp);
+    }
   }
 
   public List<Long> live() {

@@ -48,14 +48,20 @@ final class IdleLinkProbe {
   private long visitedAt;
   private int visited;
 
-  IdleLinkProbe(Staging staging, Outputs post, HistoryCheck check, int self, int partitions, long now) {
+  IdleLinkProbe(
+      Staging staging, Outputs post, HistoryCheck check, int self, int partitions, long now) {
     this.post = post;
     this.check = check;
     this.self = self;
     this.partitions = partitions;
     visited = self;
     visitedAt = now;
-    isAsking = staging.register(Spaces.PACKETS, Tables.Packets.ASKING_PEERS, new Codec<>(Encoder::flag, Decoder::flag), false);
+    isAsking =
+        staging.register(
+            Spaces.PACKETS,
+            Tables.Packets.ASKING_PEERS,
+            new Codec<>(Encoder::flag, Decoder::flag),
+            false);
     if (isAsking.get()) {
       pingEverybody();
     }

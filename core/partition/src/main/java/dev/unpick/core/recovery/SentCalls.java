@@ -74,7 +74,9 @@ public final class SentCalls {
 
   public void serve(int callee, Frame.Callers callers) {
     List<Position> lost =
-        callers.callers().stream().filter(at -> at.clock() > horizon.getAsLong() && parts.history().live(at) == null).toList();
+        callers.callers().stream()
+            .filter(at -> at.clock() > horizon.getAsLong() && parts.history().live(at) == null)
+            .toList();
     parts.post().send(callee, new Frame.LostCallers(callers.page(), lost));
   }
 

@@ -58,6 +58,7 @@ public final class Lineage {
    * @param restore the cluster's last, if it has had any
    * @param erasure the next that the partition has yet to take. It obeys nothing until it has all
    * @param erasureAfter the last that it had taken. It may have lost that since
+   * @param lastErasure the latest stamp in the cluster. Every partition keeps it, as a witness
    * @param purges see {@link Purges}
    */
   public record Mandate(
@@ -68,6 +69,7 @@ public final class Lineage {
       @Nullable Restore restore,
       ErasureCommand.@Nullable Part erasure,
       long erasureAfter,
+      long lastErasure,
       long purges) {
     private static final Codec<ErasureCommand.Part> PART = Codec.json(ErasureCommand.Part.class);
 
@@ -78,7 +80,8 @@ public final class Lineage {
               out.optional(it.vetted, Stamp.CODEC.writer());
               out.number(it.lossFoundAt).flag(it.lossIsOpen);
               out.optional(it.restore, Restore.CODEC.writer());
-              out.optional(it.erasure, PART.writer()).number(it.erasureAfter).number(it.purges);
+              out.optional(it.erasure, PART.writer()).number(it.erasureAfter);
+              out.number(it.lastErasure).number(it.purges);
             },
             in ->
                 new Mandate(
@@ -88,6 +91,7 @@ public final class Lineage {
                     in.flag(),
                     in.optional(Restore.CODEC.reader()),
                     in.optional(PART.reader()),
+                    in.number(),
                     in.number(),
                     in.number()));
 
@@ -102,6 +106,7 @@ public final class Lineage {
           && lossFoundAt == earlier.lossFoundAt
           && Objects.equals(restore, earlier.restore)
           && erasure == null
+          && lastErasure == earlier.lastErasure
           && purges == earlier.purges;
     }
 
@@ -110,7 +115,8 @@ public final class Lineage {
       return (vetted != null && !earlier.follows(vetted))
           || lossIsOpen != earlier.lossIsOpen
           || !Objects.equals(erasure, earlier.erasure)
-          || erasureAfter != earlier.erasureAfter;
+          || erasureAfter != earlier.erasureAfter
+          || lastErasure != earlier.lastErasure;
     }
   }
 
@@ -124,6 +130,7 @@ public final class Lineage {
    * @param left its standing then. It may lack any part of the epochs that were not done
    * @param erasure the stamp of the last that it has taken, or 0
    * @param cleared how many of those have left its history
+   * @param lastErasure the latest {@link Mandate#lastErasure} that it has heard
    */
   public record Footing(
       Stamp obeyed,
@@ -133,7 +140,8 @@ public final class Lineage {
       HistoryLost lost,
       Directive.Standing left,
       long erasure,
-      long cleared) {
+      long cleared,
+      long lastErasure) {
     public static final Codec<Footing> CODEC =
         new Codec<>(
             (out, it) -> {
@@ -143,7 +151,7 @@ public final class Lineage {
                   .writer()
                   .accept(out.signed(it.digest).number(it.lossFoundAt), it.lost);
               ControlCodec.STANDING.writer().accept(out, it.left);
-              out.number(it.erasure).number(it.cleared);
+              out.number(it.erasure).number(it.cleared).number(it.lastErasure);
             },
             in ->
                 new Footing(
@@ -153,6 +161,7 @@ public final class Lineage {
                     in.number(),
                     HistoryLost.CODEC.reader().apply(in),
                     ControlCodec.STANDING.reader().apply(in),
+                    in.number(),
                     in.number(),
                     in.number()));
   }
