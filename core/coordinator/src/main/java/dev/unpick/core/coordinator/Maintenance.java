@@ -227,7 +227,7 @@ final class Maintenance {
     var causes = new HashMap<ActionId, Long>();
     for (Ruling.Verdict verdict : verdicts) {
       if (verdict.choice() != Ruling.Choice.ASK) {
-        causes.put(verdict.action(), verdict.seen()); // See Outbox.Host.requestVerdict.
+        causes.put(verdict.action(), verdict.seen()); // See OutboxHost.requestVerdict.
       }
     }
     var byPayer = new TreeMap<Long, List<Ruling.Verdict>>();

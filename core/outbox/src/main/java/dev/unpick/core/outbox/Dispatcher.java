@@ -37,7 +37,7 @@ final class Dispatcher {
   private final LateNews lateNews;
   private final DerivedEntries derivedEntries;
   private final SteadyClock clock;
-  private final Outbox.Host host;
+  private final OutboxHost host;
 
   /** Of the step of a pump that is under way. Each starts afresh, so none starves another. */
   private final QuotaMeter growth = new QuotaMeter();

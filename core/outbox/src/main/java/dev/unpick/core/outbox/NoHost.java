@@ -7,7 +7,7 @@ import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
 
 /** The host of an outbox that is only read. */
-record NoHost(Releases releases) implements Outbox.Host {
+record NoHost(Releases releases) implements OutboxHost {
   @Override
   public long holder(Position action, long earlier) {
     throw readOnly();

@@ -36,7 +36,7 @@ final class Operations {
   private final OutboxStore store;
   private final Kinds kinds;
   private final Reconciler reconciler;
-  private final Outbox.Host host;
+  private final OutboxHost host;
 
   /** A number that no other leader has, in any history. */
   long tenure;
@@ -143,7 +143,7 @@ final class Operations {
     return compose(release, kind, new Operation(Step.REVERSE, number, part, right), difference);
   }
 
-  /** As {@link Outbox.Host#holder}, and with the plans that have no draft just now. */
+  /** As {@link OutboxHost#holder}, and with the plans that have no draft just now. */
   long holderOf(Entry entry, long earlier) {
     long holder = host.holder(entry.position(), earlier);
     for (int i = 0; holder == 0 && i < entry.plans.size(); i++) {

@@ -9,7 +9,6 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Amount;
-import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Problem;
@@ -18,8 +17,6 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
-import dev.unpick.model.history.Releases;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.StoreReader;
@@ -56,56 +53,6 @@ public final class Outbox {
     public static final LostTime NONE = new LostTime(0, 0);
   }
 
-  /** What the outbox needs from its partition. All of it joins the open batch. */
-  public interface Host {
-    /**
-     * The repair or plan under which an action is not yet final, or 0 if there is none.
-     *
-     * @param earlier what this last returned for the action, or 0; a plan that waits to be
-     *     redrafted goes on holding what it held
-     */
-    long holder(Position action, long earlier);
-
-    /** Which releases have been active. */
-    Releases releases();
-
-    default LostTime lostTime() {
-      return LostTime.NONE;
-    }
-
-    /** No action of the partition is later. */
-    default long clock() {
-      return 0;
-    }
-
-    /** Whether an action's key has been erased since. */
-    default boolean isErased(String key, Position action) {
-      return false;
-    }
-
-    /** Hands an attempt to its connector once the open batch is committed. */
-    void dispatch(Attempt attempt);
-
-    /**
-     * Runs a result's handler exactly once, soon but not within this call. {@link #resultRan} then
-     * says where.
-     *
-     * @param again whether it may have run in a history that is lost
-     * @param payer the repair that the effect was sent for, or 0
-     */
-    void runResult(
-        Origin.Result origin, String key, String handler, String input, boolean again, long payer);
-
-    /** The input that a result's action has now. */
-    String inputOf(Position result);
-
-    /**
-     * Has the coordinator apply a verdict on a result's action in a follow-up repair. Nobody has
-     * seen anything, so its {@code seen} names the repair that pays for that.
-     */
-    void requestVerdict(Ruling.Verdict verdict);
-  }
-
   private final OutboxParts parts;
   private final OutboxStore store;
   private final SteadyClock clock;
@@ -122,7 +69,7 @@ public final class Outbox {
       Catalog catalog,
       int partition,
       Settings settings,
-      Host host) {
+      OutboxHost host) {
     parts = new OutboxParts(staging, outputs, catalog, partition, settings, host);
     store = parts.store;
     clock = parts.clock;
@@ -297,15 +244,15 @@ public final class Outbox {
   }
 
   /**
-   * The input of a result that {@link Host#runResult} asked for, as the code that has become active
-   * since takes it. Null if its answer is no longer the effect's.
+   * The input of a result that {@link OutboxHost#runResult} asked for, as the code that has become
+   * active since takes it. Null if its answer is no longer the effect's.
    */
   public @Nullable String resultInput(Origin.Result origin) {
     Entry entry = store.find(id(origin.action(), origin.effect()));
     return entry == null ? null : parts.results.inputNow(entry);
   }
 
-  /** The handler that {@link Host#runResult} asked for has run, with whatever outcome. */
+  /** The handler that {@link OutboxHost#runResult} asked for has run, with whatever outcome. */
   public void resultRan(Origin.Result origin, Position position, long now) {
     Entry entry = store.find(id(origin.action(), origin.effect()));
     if (entry != null && entry.result != null) {

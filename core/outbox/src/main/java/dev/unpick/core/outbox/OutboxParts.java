@@ -16,7 +16,7 @@ import java.util.List;
 final class OutboxParts {
   final Staging staging;
   final Settings settings;
-  final Outbox.Host host;
+  final OutboxHost host;
   final int partition;
   final Deployment service;
   final String cluster;
@@ -50,7 +50,7 @@ final class OutboxParts {
       Catalog catalog,
       int partition,
       Settings settings,
-      Outbox.Host host) {
+      OutboxHost host) {
     this.staging = staging;
     this.settings = settings;
     this.host = host;

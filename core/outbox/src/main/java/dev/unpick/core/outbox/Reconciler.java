@@ -25,7 +25,7 @@ final class Reconciler {
 
   private final String cluster;
   private final Kinds kinds;
-  private final Outbox.Host host;
+  private final OutboxHost host;
   private final OutboxStore store;
   private final Listings listings;
   private final Lanes lanes;

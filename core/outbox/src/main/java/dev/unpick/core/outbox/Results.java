@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the child action that took a receiver's answer in step with what the receiver holds. */
 final class Results {
   private final Kinds kinds;
-  private final Outbox.Host host;
+  private final OutboxHost host;
   private final Map<Class<?>, List<RecordComponent>> components = new HashMap<>();
 
-  Results(Kinds kinds, Outbox.Host host) {
+  Results(Kinds kinds, OutboxHost host) {
     this.kinds = kinds;
     this.host = host;
   }

@@ -25,7 +25,7 @@ import java.util.function.IntConsumer;
 /**
  * What the outbox costs its leader for each effect: CPU outside the store's apply, puts and bytes.
  */
-final class OutboxBenchmark implements Outbox.Host {
+final class OutboxBenchmark implements OutboxHost {
   private static final int EFFECTS = Integer.getInteger("outbox.effects", 100_000);
   private static final int LIVE_BATCH = 20;
   private static final int PUBLISH_BATCH = 1000;

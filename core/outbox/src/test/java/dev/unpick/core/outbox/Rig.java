@@ -46,7 +46,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An outbox on its own, with the test as its partition, its repairs and its receivers. */
-final class Rig implements Outbox.Host {
+final class Rig implements OutboxHost {
   record Note(String text) {}
 
   record Booked(long parcel, String reference, String tracking) {}

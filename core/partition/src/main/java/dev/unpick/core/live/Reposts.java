@@ -3,19 +3,15 @@ package dev.unpick.core.live;
 import dev.unpick.core.Settings;
 import dev.unpick.core.history.History;
 import dev.unpick.core.link.Posting;
-import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
-import dev.unpick.core.state.StateTable;
+import dev.unpick.core.state.StoredQueue;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Reply;
-import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -26,9 +22,7 @@ public final class Reposts {
   private final Settings settings;
   private final Requests requests;
   private final Consumer<Ruling.Verdict> followUps;
-  private final StateTable<Long, Posting> queue;
-  private final Register<Long> first;
-  private final Register<Long> end;
+  private final StoredQueue<Posting> queue;
 
   /** The first one is running, or was refused since the last tick. */
   private boolean running;
@@ -46,19 +40,18 @@ public final class Reposts {
     this.requests = requests;
     this.followUps = followUps;
     queue =
-        staging.table(
+        new StoredQueue<>(
+            staging,
             Spaces.INBOX,
             Tables.Inbox.REPOSTS,
-            number -> Keys.of(number.longValue()),
+            Tables.Inbox.FIRST_REPOST,
+            Tables.Inbox.REPOSTS_END,
             Posting.CODEC);
-    first = staging.register(Spaces.INBOX, Tables.Inbox.FIRST_REPOST, Codec.NUMBER, 0L);
-    end = staging.register(Spaces.INBOX, Tables.Inbox.REPOSTS_END, Codec.NUMBER, 0L);
   }
 
   /** It does no harm if the posting is here after all. */
   public void add(Posting posting) {
-    queue.put(end.get(), posting);
-    end.set(end.get() + 1);
+    queue.add(posting);
   }
 
   public void tick() {
@@ -68,11 +61,11 @@ public final class Reposts {
   /** Returns whether more can run at once. */
   public boolean work(long now) {
     for (int step = 0; step < settings.sliceSteps() && isDue(); step++) {
-      Posting posting = Objects.requireNonNull(queue.read(first.get()));
+      Posting posting = queue.get(queue.first());
       String key = posting.request().idempotencyKey();
       // A key's usual lifetime may be over by now.
       if (Repeats.first(history, Caller.EFFECTS.principal(), key, 0) != null) {
-        removeFirst();
+        queue.removeFirst();
       } else {
         running = true;
         requests.submitAgain(posting.request(), reply -> answered(posting, reply), now);
@@ -82,24 +75,24 @@ public final class Reposts {
   }
 
   private boolean isDue() {
-    return !running && !refused && first.get() < end.get();
+    return !running && !refused && !queue.isEmpty();
   }
 
   private void answered(Posting posting, Reply reply) {
     running = false;
     if (!(reply instanceof Reply.Refused refusal)) {
-      removeFirst();
+      queue.removeFirst();
       if (reply instanceof Reply.Done done && Hashes.of(0, done.answer()) != posting.answer()) {
         ask(done.action(), "Its sender has the first answer, and this one is another");
       }
     } else if (refusal.action() != null) {
-      removeFirst();
+      queue.removeFirst();
       ask(refusal.action(), "Its sender counts it as done. Now it is refused: " + refusal.detail());
     } else {
       refused = true;
       if (!refusal.problem().retryable()) {
         // It waits for its code, behind the others.
-        removeFirst();
+        queue.removeFirst();
         add(posting);
       }
     }
@@ -108,10 +101,5 @@ public final class Reposts {
   private void ask(ActionId action, String why) {
     followUps.accept(
         Ruling.Verdict.ask(action, "This posting had been carried out before. " + why));
-  }
-
-  private void removeFirst() {
-    queue.put(first.get(), null);
-    first.set(first.get() + 1);
   }
 }

@@ -75,7 +75,7 @@ final class CodeWatch {
     if (program instanceof Program.Missing) {
       retried.remove(position);
     } else if (!Long.valueOf(asked.repair()).equals(retried.put(position, asked.repair()))) {
-      // The repair that asked pays for it. See Outbox.Host.requestVerdict.
+      // The repair that asked pays for it. See OutboxHost.requestVerdict.
       followUps.accept(
           new Ruling.Verdict(
               new ActionId(parts.id(), position), Ruling.Choice.RETRY, "", asked.repair()));

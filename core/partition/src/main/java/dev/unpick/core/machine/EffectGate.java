@@ -6,6 +6,7 @@ import dev.unpick.core.flow.Flow;
 import dev.unpick.core.loss.LastRestore;
 import dev.unpick.core.outbox.Gate;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.outbox.OutboxHost;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Clock;
@@ -124,7 +125,7 @@ final class EffectGate implements Gate {
   }
 
   /**
-   * As {@link Outbox.Host#holder}. A plan may have withdrawn a late call, or any action if this
+   * As {@link OutboxHost#holder}. A plan may have withdrawn a late call, or any action if this
    * leader had missed the plan, and word of that can still be on its way.
    */
   long holder(Position action, long earlier) {

@@ -1,18 +1,14 @@
 package dev.unpick.core.machine;
 
-import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
-import dev.unpick.core.state.StateTable;
+import dev.unpick.core.state.StoredQueue;
 import dev.unpick.model.Quota;
-import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** The verdicts that a partition asks the coordinator for, until that has put them in a repair. */
 final class FollowUps {
@@ -23,39 +19,35 @@ final class FollowUps {
 
   private static final int BYTES_PER_BUSY_REPORT = 32 << 10;
 
-  private final StateTable<Long, Ruling.Verdict> verdicts;
-  private final Register<Long> made;
-  private final Register<Long> taken;
+  private final StoredQueue<Ruling.Verdict> verdicts;
 
   FollowUps(Staging staging) {
     verdicts =
-        staging.table(
+        new StoredQueue<>(
+            staging,
             Spaces.META,
             Tables.Meta.FOLLOW_UPS,
-            number -> Keys.of(number.longValue()),
+            Tables.Meta.FOLLOW_UPS_TAKEN,
+            Tables.Meta.FOLLOW_UPS_MADE,
             HistoryCodec.VERDICT);
-    made = staging.register(Spaces.META, Tables.Meta.FOLLOW_UPS_MADE, Codec.NUMBER, 0L);
-    taken = staging.register(Spaces.META, Tables.Meta.FOLLOW_UPS_TAKEN, Codec.NUMBER, 0L);
   }
 
   void add(Ruling.Verdict verdict) {
-    verdicts.put(made.get(), verdict);
-    made.set(made.get() + 1);
+    verdicts.add(verdict);
   }
 
   /** The number of the first that is left. */
   long first() {
-    return taken.get();
+    return verdicts.first();
   }
 
   boolean isEmpty() {
-    return taken.get() >= made.get();
+    return verdicts.isEmpty();
   }
 
   void dropBefore(long number) {
-    while (taken.get() < number) {
-      verdicts.put(taken.get(), null);
-      taken.set(taken.get() + 1);
+    while (verdicts.first() < number) {
+      verdicts.removeFirst();
     }
   }
 
@@ -64,8 +56,8 @@ final class FollowUps {
     var page = new ArrayList<Ruling.Verdict>();
     Quota room =
         isApplying ? new Quota(PER_BUSY_REPORT, BYTES_PER_BUSY_REPORT) : Quota.page(PER_REPORT);
-    for (long next = taken.get(); next < made.get() && !room.isSpent(); next++) {
-      page.add(Objects.requireNonNull(verdicts.get(next)));
+    for (long next = verdicts.first(); next < verdicts.end() && !room.isSpent(); next++) {
+      page.add(verdicts.get(next));
       room.spend(page.getLast().chars());
     }
     return page;

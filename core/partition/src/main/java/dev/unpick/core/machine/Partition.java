@@ -25,6 +25,7 @@ import dev.unpick.core.live.Requests;
 import dev.unpick.core.live.Runner;
 import dev.unpick.core.loss.LastRestore;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.outbox.OutboxHost;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.query.Queries;
 import dev.unpick.core.recovery.CallRecovery;
@@ -52,7 +53,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One partition's leader. It wires the live path, repair and the outbox together, and routes input.
  */
-public final class Partition implements Machine, Outbox.Host, Repairs.Host {
+public final class Partition implements Machine, OutboxHost, Repairs.Host {
   private final Parts parts;
   private final Outbox outbox;
   private final Repairs repairs;

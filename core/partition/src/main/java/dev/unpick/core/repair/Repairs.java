@@ -13,6 +13,7 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Links;
 import dev.unpick.core.link.Posting;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.outbox.OutboxHost;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Message;
 import dev.unpick.core.state.Register;
@@ -311,7 +312,7 @@ public final class Repairs {
         .allMatch(each -> !each.getValue().isBehind(position) && elsewhere.test(each.getKey()));
   }
 
-  /** See {@link Outbox.Host#holder}. */
+  /** See {@link OutboxHost#holder}. */
   public long holder(Position action, long earlier) {
     for (RepairAttempt each : open.values()) {
       if (each.holds(action)) {
