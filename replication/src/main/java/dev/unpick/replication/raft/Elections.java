@@ -24,10 +24,6 @@ final class Elections {
   /** How long a candidate waits for votes. A slow disk must fit in. */
   private static final int ROUND_TICKS = 10;
 
-  /** By then a vote has lapsed, or its winner has been heard. */
-  private static final int VOTE_TICKS =
-      RaftGroup.VOTE_LIFETIME_MILLIS / RaftGroup.TICK_MILLIS + SILENT_TICKS;
-
   private static final int EAGER_MILLIS = 10;
 
   /** Members take turns, so that votes are rarely split. */
@@ -45,7 +41,9 @@ final class Elections {
   private final Applier applier;
   private int quietTicks = SILENT_TICKS - FIRST_TICKS;
   private boolean eager;
-  private int voteTicksLeft;
+
+  /** The lineages of the resumes that this replica has promised to wait for. */
+  private final List<Long> awaitedLineages = new ArrayList<>();
 
   /** Only the attempt that was planned last is made. */
   private long attempts;
@@ -68,7 +66,6 @@ final class Elections {
   }
 
   void tick() {
-    voteTicksLeft = Math.max(0, voteTicksLeft - 1);
     if (consensus.leads() && writes.isHung() && consensus.members().voters().size() > 1) {
       // Its heartbeats would keep the others from electing one that can save.
       consensus.stepDown();
@@ -79,9 +76,17 @@ final class Elections {
     }
   }
 
-  /** Whether a vote of this replica's may have made a leader that has yet to send it an entry. */
-  boolean mayHaveElected() {
-    return voteTicksLeft > 0 && consensus.last().term() < consensus.term();
+  /** Neither stands nor votes in an earlier lineage, until the result is run. It must not lead. */
+  Runnable abstainBelow(long lineage) {
+    awaitedLineages.add(lineage);
+    if (abstains() && consensus.isCandidate()) {
+      consensus.stepDown();
+    }
+    return () -> awaitedLineages.remove(Long.valueOf(lineage));
+  }
+
+  private boolean abstains() {
+    return awaitedLineages.stream().anyMatch(awaited -> gate.lineage() < awaited);
   }
 
   /** This replica has heard from a leader, or an election is under way. */
@@ -142,6 +147,9 @@ final class Elections {
   }
 
   Message vote(String peer, Message.AskVote ask) {
+    if (abstains()) {
+      return new Message.Refusal("The group is being resumed");
+    }
     if (!gate.mayVoteFor(ask.last())) {
       return DiskGate.UNPROVEN;
     }
@@ -156,7 +164,6 @@ final class Elections {
         attemptAfter(vote.granted() ? RETRY_MILLIS : 0);
       }
     } else if (vote.granted()) {
-      voteTicksLeft = VOTE_TICKS;
       reassure();
       consensus.node().leaderHeartbeatReceived();
     } else if (isCandidateIn(ask.term())
@@ -224,6 +231,7 @@ final class Elections {
 
   private boolean mayStand() {
     return gate.mayStand()
+        && !abstains()
         && !writes.isHung()
         && consensus.members().voters().contains(host.self());
   }

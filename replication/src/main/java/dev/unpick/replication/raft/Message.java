@@ -60,6 +60,14 @@ sealed interface Message {
   /** Tells a follower that has the whole log to stand at once. */
   record TakeOver(long term, Position last) implements Message {}
 
+  /**
+   * From the first survivor of a resume: elect nobody in an earlier lineage. The fields are the
+   * order's. The answer is {@link Done} or {@link MovedOn}.
+   */
+  record Abstain(long from, long lineage, Position last) implements Message {}
+
+  record MovedOn() implements Message {}
+
   /** From a former leader, which could not remove itself. */
   record ChangeMembers(List<String> wanted) implements Message {}
 

@@ -25,6 +25,7 @@ record PeerRequests(
     Snapshotter snapshotter,
     Leading leading,
     Sleep sleep,
+    Resuming resuming,
     MarkSerials serials,
     GroupIdentity pedigree,
     Supplier<LogStatus> status,
@@ -41,6 +42,7 @@ record PeerRequests(
       case Message.Heartbeat beat -> answerHeartbeat(peer, beat, response);
       case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
       case Message.AskStatus ask -> answerStatus(peer, ask, response);
+      case Message.Abstain ask -> whenDurable(response, resuming.abstain(peer, ask));
       case Message.AskSnapshot ask -> whenDurable(response, snapshotter.lend(ask));
       case Message.ReadFile read -> snapshotter.serve(read, response::complete);
       case Message.ChangeMembers(List<String> wanted) ->
@@ -62,6 +64,7 @@ record PeerRequests(
       String peer, long lineage, Message request, Promises.Owed<Message> response)
       throws IOException {
     if (request instanceof Message.AskStatus
+        || request instanceof Message.Abstain
         || request instanceof Message.ReadFile
         || request instanceof Message.CheckSnapshot) {
       return true;

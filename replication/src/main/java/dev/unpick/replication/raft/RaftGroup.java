@@ -152,6 +152,7 @@ final class RaftGroup implements ReplicatedLog {
             snapshotter,
             leading,
             sleep,
+            resuming,
             serials,
             pedigree,
             this::describe,

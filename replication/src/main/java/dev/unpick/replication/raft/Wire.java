@@ -7,6 +7,7 @@ import dev.unpick.replication.Doubts;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Position;
 import dev.unpick.replication.raft.Message.Absent;
+import dev.unpick.replication.raft.Message.Abstain;
 import dev.unpick.replication.raft.Message.Append;
 import dev.unpick.replication.raft.Message.Appended;
 import dev.unpick.replication.raft.Message.AskSnapshot;
@@ -20,6 +21,7 @@ import dev.unpick.replication.raft.Message.Done;
 import dev.unpick.replication.raft.Message.HasSnapshot;
 import dev.unpick.replication.raft.Message.Heartbeat;
 import dev.unpick.replication.raft.Message.InLineage;
+import dev.unpick.replication.raft.Message.MovedOn;
 import dev.unpick.replication.raft.Message.ReadFile;
 import dev.unpick.replication.raft.Message.Refusal;
 import dev.unpick.replication.raft.Message.Status;
@@ -117,6 +119,9 @@ final class Wire {
       case Chunk(byte[] bytes) -> out.put((byte) 8).putInt(bytes.length).put(bytes);
       case CheckSnapshot() -> out.put((byte) 9);
       case ChangeMembers(List<String> wanted) -> names(out.put((byte) 12), wanted);
+      case Abstain(long from, long lineage, Position last) ->
+          position(out.put((byte) 20).putLong(from).putLong(lineage), last);
+      case MovedOn() -> out.put((byte) 21);
       case Done() -> out.put((byte) 10);
       case Refusal(String reason) -> text(out.put((byte) 11), reason);
     }
@@ -153,6 +158,8 @@ final class Wire {
       case 17 -> new Bundle(Stream.generate(() -> addressed(in)).limit(in.getInt()).toList());
       case 18 -> new AskSnapshot(in.getLong(), text(in), in.getLong());
       case 19 -> new HasSnapshot(in.getLong());
+      case 20 -> new Abstain(in.getLong(), in.getLong(), position(in));
+      case 21 -> new MovedOn();
       default -> throw new IllegalArgumentException("No message has the tag " + tag);
     };
   }

@@ -117,8 +117,11 @@ class ResumeSimulationTest extends SimulatedGroup {
     }
     start("ab", "abc");
     network.runFor(500);
+    Resumption order = cluster.fork().census().resumption(network.now());
+    cluster.goBackTo(cluster.history.size());
+    cluster.tell(order.survivors().subList(0, 1), log -> log.resume(order));
     network.cut.add(names("ab"));
-    cluster.resume(0);
+    cluster.tell(order.survivors().subList(1, 2), log -> log.resume(order));
     var seen = cluster.fork().census().resumption(network.now());
     network.cut.clear();
     var a = cluster.replicas.get("a").log;
@@ -143,6 +146,68 @@ class ResumeSimulationTest extends SimulatedGroup {
 
     write(1);
     assertThat(cluster.fork().sides()).hasSize(1);
+  }
+
+  /** The other three can elect a leader without the one that is told first. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void norDoesOneOfFiveVoters(long seed) throws IOException {
+    found(seed, "abcde");
+    for (String name : names("abcde")) {
+      cluster.cutPower(name);
+    }
+    start("abcd", "abcde");
+    network.runFor(500);
+    List<String> survivors = cluster.fork().census().survivors();
+    cluster.resume(0);
+    Resumption again = cluster.fork().census().resumption(network.now());
+    String first = again.survivors().getFirst();
+    survivors.forEach(other -> network.cut.add(List.of(other, first)));
+    survivors.forEach(other -> network.cut.add(List.of(first, other)));
+    network.after(network.random.nextInt(3000), network.cut::clear);
+
+    // Its operator's link to the others is slow.
+    var obeyed = cluster.replicas.get(first).log.resume(again);
+    cluster.runUntil("the first has answered", obeyed::isDone);
+    network.runFor(network.random.nextInt(2000));
+    if (!obeyed.isCompletedExceptionally()) {
+      cluster.forgetTerms();
+      cluster.tell(again.survivors().subList(1, 4), log -> log.resume(again));
+    }
+
+    write(1);
+    network.runFor(3000);
+    assertThat(cluster.fork().sides()).hasSize(1);
+  }
+
+  /** The second order has seen only the replica that the first had reached by then. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void norDoesOneThatOvertakesTheFirst(long seed) throws IOException {
+    found(seed, "abcde");
+    for (String name : names("abcde")) {
+      cluster.cutPower(name);
+    }
+    start("abcd", "abcde");
+    network.runFor(500);
+    Resumption order = cluster.fork().census().resumption(network.now());
+    List<String> first = order.survivors().subList(0, 1);
+    cluster.goBackTo(cluster.history.size());
+    cluster.tell(first, log -> log.resume(order));
+    Resumption again = cluster.fork().census().resumption(network.now());
+    assertThat(again.survivors()).isEqualTo(first);
+    cluster.tell(first, log -> log.resume(again));
+    order.survivors().forEach(other -> network.cut.add(List.of(other, first.getFirst())));
+    order.survivors().forEach(other -> network.cut.add(List.of(first.getFirst(), other)));
+    network.after(3000, network.cut::clear);
+
+    cluster.tell(order.survivors().subList(1, 4), log -> log.resume(order));
+
+    for (int millis = 0; millis < 20_000; millis += 10) {
+      network.runFor(10);
+      assertThat(cluster.leaders()).extracting(it -> it.name).isSubsetOf(first);
+    }
+    write(1);
   }
 
   @Test
