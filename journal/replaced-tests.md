@@ -496,3 +496,11 @@ Now an added call does not count as having run in another's place if all of thes
 ## A lost discarding
 
 `RepairVerifierTest.norIsOneThatLostThePlansDiscarding` expected a discarded plan to be shown as `done`, which was the bug. It now expects `discarded`, with the same value and verdict. `verify`'s allowance for such plans is deleted.
+
+## Reserved serial numbers, and promises before a resume
+
+| Test | Change | Why |
+|---|---|---|
+| `ReplacedLeaderTest`: two tests of the list of numbers in doubt | `theyIssueNoSerialNumberTwice` replaces them | They accepted a number that came twice, if it was listed |
+| `SerialsThroughFailoversTest`, `SerialsTest`, the simulator's `PlansTakeNoNumbers` | Each change of leader may leave one gap | Weaker, as [the promise now is](reserving-serial-numbers.md). Under one leader there is still none |
+| `ResumeSimulationTest.aRepeatedResumeThatMeetsTheElectionOfTheFirstForksNothing` | The link is cut after the first survivor has obeyed the first order, not before | The first now needs the other's promise. The second order and the assertions are the same |

@@ -73,6 +73,6 @@ All came from waiting for a witness, and curing a collision afterwards. The rule
 | Each new leader skips serial numbers | Every failover would leave a gap in every sequence |
 
 **Why serial numbers can only be listed.** Take a survivor whose last batch issues 7. In one world that batch was committed and its client has 7, so the action must keep it. In the other a successor gave 7 to a lost action. The survivor's disk is the same in both.
-To keep the two apart beforehand, a successor that lacks the batch must leave out every number that its predecessor may have issued. It cannot know that there was none, so each failover would leave a gap.
+To keep the two apart beforehand, a successor that lacks the batch must leave out every number that its predecessor may have issued. It cannot know that there was none, so each failover would leave a gap. That price was [later paid](reserving-serial-numbers.md), and the list is gone.
 
 The costs: about 20 bytes in a batch that has calls, effects or numbers, and after 16 elections a partition's ids have a lineage. The simulator no longer drops a tail that collides.

@@ -8,13 +8,15 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.view.DecisionFilter;
-import dev.unpick.model.view.QuestionItem;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -99,25 +101,31 @@ final class ReplacedLeaderTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void aSerialNumberThatBothMayHaveIssuedIsListed(Evidence evidence) {
+  @CsvSource({"true, 1", "false, 1", "true, 20", "false, 20"})
+  void theyIssueNoSerialNumberTwice(boolean isTold, int billsBefore) {
+    for (int bill = 0; bill < billsBefore; bill++) {
+      unpick.as("clerk").call(TillAndLedger.BILL, new TillAndLedger.Sale("eve", ""));
+    }
+    var numbers = new ArrayList<Long>();
+    unpick
+        .cluster()
+        .onCommit(
+            (_, batch) ->
+                batch.records().stream()
+                    .flatMap(it -> HistoryCodec.ACTION.decode(it.bytes()).run().serials().stream())
+                    .forEach(serial -> numbers.add(serial.number())));
+
+    Group.StrayLog stray = shop.till.strand(Duration.ofMinutes(1));
+    for (int bill = 0; bill < 50; bill++) {
+      shop.till.submitToDeposed(bill("ann"), _ -> {});
+      shop.till.submit(bill("bob"), _ -> {});
+    }
+    unpick.advance(Duration.ofSeconds(1));
+    resumeFrom(stray, isTold);
     unpick.as("clerk").call(TillAndLedger.BILL, new TillAndLedger.Sale("eve", ""));
 
-    runOnBothLeaders(bill("ann"), bill("bob"), evidence);
-
-    assertThat(shop.sold()).isEqualTo("ab#2");
-    assertThat(listedNumbers()).singleElement().asString().contains("number 2 of bills");
-  }
-
-  @Test
-  void oneThatWasKnownToBeSavedIsNot() {
-    unpick.as("clerk").call(TillAndLedger.BILL, new TillAndLedger.Sale("eve", ""));
-    shop.sell("clerk", "c");
-
-    resumeFrom(shop.till.strand(Duration.ofMinutes(1)), true);
-
-    assertThat(unpick.questions()).hasSize(1);
-    assertThat(listedNumbers()).isEmpty();
+    assertThat(numbers).hasSizeGreaterThan(50).doesNotHaveDuplicates();
+    assertThat(shop.sold().contains("#")).as("the old leader billed").isEqualTo(billsBefore > 1);
   }
 
   /** What shows the next leader that its predecessor may have been replaced. */
@@ -153,14 +161,6 @@ final class ReplacedLeaderTest {
     unpick.advance(Duration.ofSeconds(4));
     unpick.cluster().groups().stream().filter(group -> !group.isUp()).forEach(Group::start);
     unpick.advance(Duration.ofSeconds(4));
-  }
-
-  private List<String> listedNumbers() {
-    return unpick.questions().stream()
-        .flatMap(question -> unpick.listed(question).stream())
-        .map(QuestionItem::note)
-        .filter(note -> note.contains("bills"))
-        .toList();
   }
 
   private Inspection inspector() {

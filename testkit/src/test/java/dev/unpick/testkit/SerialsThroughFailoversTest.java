@@ -14,6 +14,7 @@ import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +36,7 @@ final class SerialsThroughFailoversTest {
   }
 
   @Test
-  void theNumbersThatJobsDrawAreNeitherRepeatedNorLeftOut() {
+  void theNumbersThatJobsDrawAreNotRepeated_andOnlyAFailoverLeavesAGap() {
     Service shop =
         Service.named("shop").tables(tills, sales).handler(Handler.of(sell, 1, this::sell)).build();
     var unpick = TestCluster.of(new Catalog().add(shop, 1), Settings.defaults("test"));
@@ -75,11 +76,10 @@ final class SerialsThroughFailoversTest {
     }
     unpick.finish(repair);
 
-    assertThat(
-            LongStream.range(0, SALES)
-                .map(id -> unpick.get(invoice, "front/" + id))
-                .sorted()
-                .toArray())
-        .isEqualTo(LongStream.rangeClosed(1, SALES).toArray());
+    long[] numbers =
+        LongStream.range(0, SALES).map(id -> unpick.get(invoice, "front/" + id)).sorted().toArray();
+    assertThat(numbers).startsWith(1).doesNotHaveDuplicates();
+    assertThat(IntStream.range(1, SALES).filter(it -> numbers[it] != numbers[it - 1] + 1))
+        .hasSizeLessThanOrEqualTo(2);
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Run;
@@ -8,11 +9,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
-/** Live actions draw a partition's serial numbers without gaps, until a repair is approved. */
+/** Under one leader, live actions draw serial numbers without gaps, until a repair is approved. */
 final class PlansTakeNoNumbers implements Checker {
   private record Sequence(int partition, String name) {}
 
-  private record Drawn(long number, long at) {}
+  private record Drawn(long number, long at, long term) {}
 
   private final Catalog catalog;
   private final Repairs repairs;
@@ -29,10 +30,11 @@ final class PlansTakeNoNumbers implements Checker {
   public void committed(int partition, Batch batch) {
     for (Batch.Append record : batch.records()) {
       for (Run.Serial serial : HistoryCodec.ACTION.decode(record.bytes()).run().serials()) {
-        var drawn = new Drawn(serial.number(), now.getAsLong());
+        var drawn = new Drawn(serial.number(), now.getAsLong(), Staging.termOf(batch.id()));
         Drawn before = last.put(new Sequence(partition, serial.sequence()), drawn);
         require(
             before == null
+                || before.term != drawn.term
                 || drawn.number == before.number + catalog.ofPartition(partition).partitions()
                 || wasApplyingSince(before.at),
             () -> "Partition " + partition + " drew " + drawn + " after " + before + repairs);

@@ -125,6 +125,7 @@ final class Simulation {
         new StateEqualsSerialReplay(
             application.catalog(), replicas, repairs, rollout, orders, effects, losses, inForce);
     var saved = new NoSavedWriteIsLost(cluster);
+    var numbers = new NoNumberIsIssuedTwice();
     lapsed = new Lapsed(cluster, losses);
     var listed = new QuestionsAreListed(inspector, replicas, rollout, lapsed);
     var verified =
@@ -133,6 +134,7 @@ final class Simulation {
         List.of(
             losses,
             saved,
+            numbers,
             erased,
             new OnlyOrphansAreUndone(losses, replicas, repairs),
             new LossesAreTold(losses, replicas, repairs),
@@ -146,6 +148,7 @@ final class Simulation {
             List.of(
                 losses,
                 saved,
+                numbers,
                 erased,
                 new PublishedHistoryIsFinal(replicas, repairs),
                 new OnlyTheClosureChanges(replicas, repairs),

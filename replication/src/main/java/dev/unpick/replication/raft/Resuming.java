@@ -92,7 +92,9 @@ record Resuming(
     canvass.ask();
     List<String> others = order.survivors().stream().filter(it -> !it.equals(self)).toList();
     var unheard = new TreeSet<>(prover.askUncompared(others));
-    canvass.awaited.stream().filter(it -> ticksLeft > 0 || others.contains(it)).forEach(unheard::add);
+    canvass.awaited.stream()
+        .filter(it -> ticksLeft > 0 || others.contains(it))
+        .forEach(unheard::add);
     if (unheard.isEmpty()) {
       obey(order, saved);
     } else if (ticksLeft > 0) {

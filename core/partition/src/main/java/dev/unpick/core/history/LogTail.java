@@ -12,7 +12,6 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -26,64 +25,28 @@ public final class LogTail {
   /** A peer may show only some elections later that one of these was a replaced leader's. */
   private static final int ENDS_KEPT = 8;
 
-  private record Numbers(long first, long last) {
-    Numbers plus(Numbers other) {
-      return new Numbers(Math.min(first, other.first), Math.max(last, other.last));
-    }
-  }
-
-  /** From which action on there are calls or effects, and which serial numbers were issued. */
-  private static final class Given {
-    static final Codec<Given> CODEC = new Codec<>(Given::write, Given::read);
-
-    /** A clock value, or 0. */
-    long firstSender;
-
-    final SortedMap<String, Numbers> serials = new TreeMap<>();
-
-    boolean isEmpty() {
-      return firstSender == 0 && serials.isEmpty();
-    }
-
-    void add(Given later) {
-      firstSender = firstSender == 0 ? later.firstSender : firstSender;
-      later.serials.forEach((sequence, more) -> serials.merge(sequence, more, Numbers::plus));
-    }
-
-    static void write(Encoder out, Given it) {
-      out.number(it.firstSender)
-          .map(it.serials, Encoder::text, (o, range) -> o.number(range.first).number(range.last));
-    }
-
-    static Given read(Decoder in) {
-      var it = new Given();
-      it.firstSender = in.number();
-      it.serials.putAll(in.map(Decoder::text, i -> new Numbers(i.number(), i.number())));
-      return it;
-    }
-  }
-
   /** An earlier leader's tail, and the batch and the clock value at which its log ends. */
-  private record End(Given given, long batch, long clock, boolean isDoubted) {
+  private record End(long firstSender, long batch, long clock, boolean isDoubted) {
     static void write(Encoder out, End it) {
-      Given.write(out, it.given);
-      out.number(it.batch).number(it.clock).flag(it.isDoubted);
+      out.number(it.firstSender).number(it.batch).number(it.clock).flag(it.isDoubted);
     }
 
     static End read(Decoder in) {
-      return new End(Given.read(in), in.number(), in.number(), in.flag());
+      return new End(in.number(), in.number(), in.number(), in.flag());
     }
   }
 
   private final Staging staging;
-  private final Register<Given> stored;
+
+  /** The clock value of the first action in the tail that has calls or effects, or 0. */
+  private final Register<Long> firstSender;
+
   private final Register<List<End>> ends;
-  private final TreeMap<Long, Given> byBatch = new TreeMap<>();
-  private boolean changed;
+  private final TreeMap<Long, Long> firstByBatch = new TreeMap<>();
 
   public LogTail(Staging staging) {
     this.staging = staging;
-    stored = staging.register(Spaces.PACKETS, Tables.Packets.LOG_TAIL, Given.CODEC, new Given());
+    firstSender = staging.register(Spaces.PACKETS, Tables.Packets.LOG_TAIL, Codec.NUMBER, 0L);
     ends =
         staging.register(
             Spaces.PACKETS,
@@ -94,40 +57,27 @@ public final class LogTail {
 
   /** A new leader takes over a log that ends at a clock value. */
   public void takeOver(long clock) {
-    if (!stored.get().isEmpty()) {
-      var end = new End(stored.get(), staging.store().lastBatch(), clock, false);
+    if (firstSender.get() != 0) {
+      var end = new End(firstSender.get(), staging.store().lastBatch(), clock, false);
       ends.setLazily(Stream.concat(Stream.of(end), ends.get().stream()).limit(ENDS_KEPT).toList());
-      stored.setLazily(new Given());
+      firstSender.setLazily(0L);
     }
   }
 
   public void ran(Action action) {
     if (!action.run().effects().isEmpty() || !action.run().calls().isEmpty()) {
-      Given open = open();
-      open.firstSender = open.firstSender == 0 ? action.position().clock() : open.firstSender;
+      firstByBatch.putIfAbsent(staging.openBatch(), action.position().clock());
     }
-  }
-
-  void issued(String sequence, long number) {
-    open().serials.merge(sequence, new Numbers(number, number), Numbers::plus);
-  }
-
-  private Given open() {
-    changed = true;
-    return byBatch.computeIfAbsent(staging.openBatch(), _ -> new Given());
   }
 
   /** Call it before each seal. It causes no batch. */
   public void flush() {
-    while (!byBatch.isEmpty() && byBatch.firstKey() <= staging.committedBatch()) {
-      byBatch.pollFirstEntry();
-      changed = true;
+    while (!firstByBatch.isEmpty() && firstByBatch.firstKey() <= staging.committedBatch()) {
+      firstByBatch.pollFirstEntry();
     }
-    if (changed) {
-      var all = new Given();
-      byBatch.values().forEach(all::add);
-      stored.setLazily(all);
-      changed = false;
+    long first = firstByBatch.isEmpty() ? 0 : firstByBatch.firstEntry().getValue();
+    if (first != firstSender.get()) {
+      firstSender.setLazily(first);
     }
   }
 
@@ -140,7 +90,7 @@ public final class LogTail {
     for (int index = 0; index < all.size(); index++) {
       End end = all.get(index);
       if (end.batch == batch && !end.isDoubted) {
-        all.set(index, new End(end.given, batch, end.clock, true));
+        all.set(index, new End(end.firstSender, batch, end.clock, true));
         ends.set(all);
         forEachSender(end, mayHaveRun);
       }
@@ -148,7 +98,7 @@ public final class LogTail {
   }
 
   private void forEachSender(End end, Consumer<Action> each) {
-    for (long after = end.given.firstSender - 1; after >= 0 && after < end.clock; ) {
+    for (long after = end.firstSender - 1; after < end.clock; ) {
       List<byte[]> next = staging.store().records(after, Quota.page(1));
       Action action = next.isEmpty() ? null : HistoryCodec.ACTION.decode(next.getFirst());
       if (action == null || action.position().clock() > end.clock) {
@@ -162,22 +112,7 @@ public final class LogTail {
   /** Whether the action at a clock value may also have run under a leader that is lost. */
   public boolean isInDoubt(long clock) {
     return ends.get().stream()
-        .filter(end -> end.isDoubted && end.given.firstSender != 0)
-        .anyMatch(end -> end.given.firstSender <= clock && clock <= end.clock);
-  }
-
-  /** The serial numbers that a history which was lost after a clock value may also have issued. */
-  public List<String> numbersInDoubt(long afterClock) {
-    return ends.get().stream()
-        .filter(end -> end.isDoubted && end.clock >= afterClock)
-        .flatMap(end -> end.given.serials.entrySet().stream())
-        .map(it -> describe(it.getValue()) + " of " + it.getKey())
-        .toList();
-  }
-
-  private static String describe(Numbers range) {
-    return range.first == range.last
-        ? "number " + range.first
-        : "numbers %d to %d".formatted(range.first, range.last);
+        .filter(End::isDoubted)
+        .anyMatch(end -> end.firstSender <= clock && clock <= end.clock);
   }
 }

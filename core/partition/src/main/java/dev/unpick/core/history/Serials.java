@@ -9,6 +9,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.StoreReader;
 import dev.unpick.model.store.Tables;
@@ -22,11 +23,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sequences. Each partition of a service issues every n-th number, and never takes one back.
+ * Sequences. Each partition of a service issues every n-th number, and never takes one back. It
+ * issues only those that its {@link SerialReserve} has.
  *
  * <p>Once a repair has needed a number of a sequence, its jobs {@linkplain #drawOnWorker draw} the
  * next ones themselves. All else is for the partition's thread, which stores what they have drawn
- * before it issues a later number, so a crash leaves no gap.
+ * before it issues a later number.
  */
 public final class Serials {
 
@@ -42,7 +44,7 @@ public final class Serials {
           in -> new Granted(in.number(), in.hasMore() ? in.number() : UNDATED));
 
   private final Clock clock;
-  private final LogTail tail;
+  private final SerialReserve reserve;
   private final StateTable<String, Long> issued;
   private final StateTable<Claim, Granted> replayed;
 
@@ -58,6 +60,9 @@ public final class Serials {
 
   /** How many numbers have been issued of each sequence that jobs may draw from. */
   private final Map<String, Long> shared = new HashMap<>();
+
+  /** What {@link #lost} has been since those were shared. Jobs must read no table. */
+  private long sharedLost;
 
   /** The claims that the store may lack. */
   private final Map<Claim, Granted> recent = new HashMap<>();
@@ -84,12 +89,15 @@ public final class Serials {
   /** The clock is at or after every position that the claim's action has had. */
   private record Granted(long number, long clock) {}
 
-  public Serials(Staging staging, Deployment service, int partition, Clock clock, LogTail tail) {
-    this.tail = tail;
+  public Serials(Staging staging, Deployment service, int partition, Clock clock) {
     this.clock = clock;
     this.staging = staging;
     issued = staging.table(Spaces.SERIALS, Tables.Serials.ISSUED, Serials::key, Codec.NUMBER);
     replayed = staging.table(Spaces.SERIALS, Tables.Serials.CLAIMS, Claim::key, GRANTED);
+    reserve =
+        new SerialReserve(
+            staging,
+            staging.table(Spaces.SERIALS, Tables.Serials.CEILINGS, Serials::key, Codec.NUMBER));
     lost = staging.register(Spaces.SERIALS, Tables.Serials.LOST, Codec.NUMBER, 0L);
     least = staging.register(Spaces.SERIALS, Tables.Serials.LEAST, Codec.NUMBER, 0L);
     shard = partition - service.firstPartition();
@@ -115,8 +123,9 @@ public final class Serials {
   }
 
   /** Leaves out every number that may have been issued in a time of which there is no record. */
-  public void skipLost(long micros) {
+  public synchronized void skipLost(long micros) {
     stopSharing();
+    reserve.abandon();
     lost.set(lost.get() + micros / MICROS_PER_NUMBER);
   }
 
@@ -124,21 +133,54 @@ public final class Serials {
    * Goes past every number that any history can have issued in a cluster of this age. Earlier
    * restores may have begun histories of which this one knows nothing.
    */
-  public void skipAllHistories(long ageMicros) {
+  public synchronized void skipAllHistories(long ageMicros) {
     stopSharing();
+    reserve.abandon();
     least.set(Math.max(least.get(), ageMicros / MICROS_PER_NUMBER - lost.get()));
+  }
+
+  /**
+   * Whether the numbers that a live run was shown may be issued. If not, as many are set aside, and
+   * can be had once the open batch has committed.
+   */
+  public boolean mayIssue(List<Run.Serial> shown) {
+    boolean may = true;
+    if (!shown.isEmpty()) {
+      var needs = new HashMap<String, Long>();
+      shown.forEach(serial -> needs.merge(serial.sequence(), 1L, Long::sum));
+      for (Map.Entry<String, Long> need : needs.entrySet()) {
+        may &= mayIssue(need.getKey(), need.getValue());
+      }
+    }
+    return may;
+  }
+
+  private synchronized boolean mayIssue(String sequence, long numbers) {
+    long count = count(sequence);
+    if (count + numbers <= reserve.limit(sequence)) {
+      return true;
+    }
+    issued.put(sequence, count);
+    reserve.raise(sequence, count, numbers);
+    return false;
+  }
+
+  public synchronized void tick(long now) {
+    storeDrawn();
+    reserve.tick(now);
   }
 
   public synchronized long issue(String sequence) {
     long number = peek(sequence, 0);
-    countIssued(sequence, number);
+    countIssued(sequence);
     shared.computeIfPresent(sequence, (_, count) -> count + 1);
     return number;
   }
 
-  private void countIssued(String sequence, long number) {
-    issued.put(sequence, count(sequence) + 1);
-    tail.issued(sequence, number);
+  private void countIssued(String sequence) {
+    long count = count(sequence) + 1;
+    issued.put(sequence, count);
+    reserve.used(sequence, count);
   }
 
   /** The number that an action took under a name in any replay, or null if it has none. */
@@ -148,17 +190,24 @@ public final class Serials {
     return granted == null ? null : granted.number;
   }
 
-  /** The known number, or else a new one. It is only for a repair that is being applied. */
-  public synchronized long forReplay(Action action, String sequence, String name) {
+  /**
+   * The known number, or else a new one, or null if the open batch has to commit first. It is only
+   * for a repair that is being applied.
+   */
+  public synchronized @Nullable Long forReplay(Action action, String sequence, String name) {
     storeDrawn();
     var claim = new Claim(action.random(""), sequence, name);
     Granted granted = replayed.get(claim);
     long at = action.position().clock();
+    if (granted == null && !mayIssue(sequence, 1)) {
+      return null;
+    }
     if (granted == null || (granted.clock != UNDATED && granted.clock < at)) {
       granted = new Granted(granted == null ? issue(sequence) : granted.number, at);
       stage(claim, granted);
     }
-    shared.put(sequence, lost.get() + count(sequence));
+    shared.put(sequence, count(sequence));
+    sharedLost = lost.get();
     peeked = false;
     return granted.number;
   }
@@ -183,11 +232,11 @@ public final class Serials {
 
   private synchronized @Nullable Granted draw(Claim claim, long at) {
     Long count = shared.get(claim.sequence);
-    if (count == null || peeked) {
+    if (count == null || peeked || count >= reserve.limit(claim.sequence)) {
       return null;
     }
     shared.put(claim.sequence, count + 1);
-    var granted = new Granted(numberAfter(count), at);
+    var granted = new Granted(numberAfter(sharedLost + count), at);
     recent.put(claim, granted);
     unstored.add(claim);
     return granted;
@@ -197,10 +246,11 @@ public final class Serials {
   public synchronized void storeDrawn() {
     for (Claim claim : unstored) {
       Granted granted = Objects.requireNonNull(recent.get(claim));
-      countIssued(claim.sequence, granted.number);
+      countIssued(claim.sequence);
       stage(claim, granted);
     }
     unstored.clear();
+    reserve.noteCommitted();
     while (!uncommitted.isEmpty() && uncommitted.getFirst().batch <= staging.committedBatch()) {
       Staged committed = uncommitted.removeFirst();
       recent.remove(committed.claim, committed.granted);
@@ -266,6 +316,7 @@ public final class Serials {
   }
 
   private long count(String sequence) {
-    return Math.max(least.get(), Objects.requireNonNullElse(issued.get(sequence), 0L));
+    long stored = Objects.requireNonNullElse(issued.get(sequence), 0L);
+    return Math.max(Math.max(least.get(), reserve.inherited(sequence)), stored);
   }
 }

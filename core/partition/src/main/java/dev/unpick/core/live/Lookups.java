@@ -11,6 +11,7 @@ import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.history.Reads;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class Lookups {
 
   private final Map<Ask, Pending> unsent = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Pending> sent = new LinkedHashMap<>();
+  private final ArrayDeque<Uncommitted> afterCommit = new ArrayDeque<>();
   private final FetchedRoom room = new FetchedRoom();
   private final FetchLosses losses;
   private int awaitedRows;
@@ -73,6 +75,8 @@ public final class Lookups {
 
   /** The cells of {@code needed} come however large they are. */
   private record Ask(Address address, long needed) {}
+
+  private record Uncommitted(Reader reader, long batch) {}
 
   /** One reader's copy of what was fetched. */
   private static final class Answer {
@@ -267,6 +271,11 @@ public final class Lookups {
       room.holds(this, bytes);
     }
 
+    /** It is resumed once the open batch has committed. It must await nothing else. */
+    void awaitCommit() {
+      afterCommit.add(new Uncommitted(this, parts.staging().openBatch()));
+    }
+
     boolean isWaiting() {
       return !awaited.isEmpty();
     }
@@ -316,6 +325,16 @@ public final class Lookups {
                 .coverage()
                 .isNoticedAfter(receipt.partition(), receipt.row(), receipt.repaired());
     return !receipt.suspect() && !overtaken && since != null && receipt.clock() > since;
+  }
+
+  public void resumeCommitted(long now) {
+    long committed = parts.staging().committedBatch();
+    while (!afterCommit.isEmpty() && afterCommit.getFirst().batch <= committed) {
+      Reader reader = afterCommit.remove().reader;
+      if (!reader.abandoned) {
+        reader.resume.accept(now);
+      }
+    }
   }
 
   /** Sends what is new, and again what is overdue. Call it before hints or a batch are taken. */

@@ -173,6 +173,10 @@ public final class Runner {
     if (reader.isWaiting()) {
       return new Fetching();
     }
+    if (!parts.serials().mayIssue(run.serials())) {
+      reader.awaitCommit();
+      return new Fetching();
+    }
     if (header.isReported() && !run.isDone()) {
       // Recorded as failed, it would have no effect to void, and would never be undone.
       throw new Refusal(

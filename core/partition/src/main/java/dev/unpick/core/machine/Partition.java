@@ -296,6 +296,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
     reposts.tick();
     inbox.tick(now);
     lookAhead.tick();
+    parts.serials().tick(now);
     eraser.tick(
         Math.min(sweeper.swept(), reported == null ? Long.MAX_VALUE : reported.swept()), now);
     changes.tick(now);
@@ -307,6 +308,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
 
   @Override
   public boolean work(long now) {
+    lookups.resumeCommitted(now);
     boolean calls = inbox.work(now);
     boolean postings = reposts.work(now);
     boolean receipts = reading.work();

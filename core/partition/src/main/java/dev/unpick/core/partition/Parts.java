@@ -80,7 +80,7 @@ public record Parts(
         history,
         rows,
         counters,
-        new Serials(staging, service, id, clock, tail),
+        new Serials(staging, service, id, clock),
         tail,
         new Listings(staging, history.revisions()),
         executor,

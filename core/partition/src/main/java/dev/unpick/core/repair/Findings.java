@@ -9,6 +9,7 @@ import dev.unpick.core.replay.Cursor;
 import dev.unpick.core.replay.Finding;
 import dev.unpick.core.replay.Message;
 import dev.unpick.core.replay.Segment;
+import dev.unpick.core.replay.SerialGrant;
 import dev.unpick.core.replay.Setting;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.replay.Visits;
@@ -123,9 +124,17 @@ final class Findings {
               move, key.ranThrough > through ? Position.after(through) : Position.END);
       case Finding.WroteText text -> parts.history().willWrite(text.chars());
       case Finding.Send send -> messenger.send(send.to(), send.message());
-      case Finding.NeedsSerials need ->
-          queue.add(key, need.action().position(), Visit.of(serials.grant(need)), false);
+      case Finding.NeedsSerials need -> grant(key, need);
     }
+  }
+
+  private void grant(OpenKey key, Finding.NeedsSerials need) {
+    Position position = need.action().position();
+    List<SerialGrant> grants = serials.grant(need);
+    if (grants.size() < need.guesses().size()) {
+      key.indexed(position, parts.staging().openBatch(), parts.staging().committedBatch());
+    }
+    queue.add(key, position, Visit.of(grants), false);
   }
 
   private void drafted(OpenKey key, Finding.Drafted draft, long now) {

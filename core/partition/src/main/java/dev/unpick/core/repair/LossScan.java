@@ -76,7 +76,6 @@ final class LossScan {
     if (!rulings.losses().isEmpty()) {
       parts.loss().redoing(rulings.repair(), rulings.losses(), horizon);
       listEarlierLosses();
-      listNumbersInDoubt();
       HistoryLost all = rulings.losses().values().stream().reduce(HistoryLost::plus).orElseThrow();
       actions.set(Position.before(Math.max(horizon, all.afterClock())));
       postings.set(actions.get());
@@ -96,17 +95,6 @@ final class LossScan {
         list(
             "had an earlier loss, %s. What you say that receivers hold must cover that too"
                 .formatted(earlier.describe()));
-      }
-    }
-  }
-
-  private void listNumbersInDoubt() {
-    HistoryLost own = rulings.losses().get(parts.id());
-    if (own != null) {
-      for (String numbers : parts.tail().numbersInDoubt(own.afterClock())) {
-        list(
-            "had just issued serial %s. If its leader was cut off then, lost work may have the same"
-                .formatted(numbers));
       }
     }
   }

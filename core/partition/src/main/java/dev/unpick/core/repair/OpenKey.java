@@ -108,7 +108,7 @@ final class OpenKey {
     return logged;
   }
 
-  /** The index has gained an entry of this key, in a batch that jobs may not see yet. */
+  /** Visits up to a position need a batch that jobs may not see yet, as for an index entry. */
   void indexed(Position position, long batch, long committedBatch) {
     indexedThrough = indexedIn <= committedBatch ? Position.START : indexedThrough;
     indexedIn = Math.max(indexedIn, batch);

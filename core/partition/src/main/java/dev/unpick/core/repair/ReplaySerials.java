@@ -10,6 +10,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Grants serial numbers to replays. Those that a plan only previewed are drawn again once it is
@@ -26,14 +27,17 @@ final class ReplaySerials {
     preview = serials.new Preview(staging, space);
   }
 
+  /** It has fewer than are needed if the open batch has to commit first. */
   List<SerialGrant> grant(Finding.NeedsSerials need) {
     return need.guesses().stream()
         .map(guess -> grant(need.action(), guess.sequence(), guess.name(), need.kind()))
+        .filter(Objects::nonNull)
         .toList();
   }
 
-  private SerialGrant grant(Action action, String sequence, String name, SerialGrant.Kind kind) {
-    long number =
+  private @Nullable SerialGrant grant(
+      Action action, String sequence, String name, SerialGrant.Kind kind) {
+    Long number =
         switch (kind) {
           case PEEKED -> serials.peek(sequence, 0);
           case PREVIEWED ->
@@ -42,7 +46,7 @@ final class ReplaySerials {
                   () -> preview.number(action, sequence, name));
           case ISSUED -> serials.forReplay(action, sequence, name);
         };
-    return new SerialGrant(new Run.Serial(sequence, name, number), kind);
+    return number == null ? null : new SerialGrant(new Run.Serial(sequence, name, number), kind);
   }
 
   /**

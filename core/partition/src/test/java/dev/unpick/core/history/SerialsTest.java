@@ -13,6 +13,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.sdk.Service;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,8 @@ class SerialsTest {
   SerialsTest() {
     elect();
     assertThat(draw(1)).isNull();
+    assertThat(serials.forReplay(action(1), INVOICES, "it")).isNull();
+    reserve(9);
     assertThat(serials.forReplay(action(1), INVOICES, "it")).isEqualTo(1);
   }
 
@@ -57,7 +60,7 @@ class SerialsTest {
   }
 
   @Test
-  void aJobThatIsLostWithItsLeaderLeavesNoGapBeforeALiveNumber() {
+  void aJobThatIsLostWithItsLeaderKeepsANumberBeforeALiveOne_andTheNextGoesOnPastTheReserve() {
     assertThat(draw(2)).isEqualTo(2);
     assertThat(issueLive()).isEqualTo(3);
     commit();
@@ -65,13 +68,63 @@ class SerialsTest {
     elect();
 
     assertThat(draw(2)).isEqualTo(2);
-    assertThat(issueLive()).isEqualTo(4);
+    reserve(1);
+    assertThat(issueLive()).isEqualTo(11);
+  }
+
+  @Test
+  void nobodyIssuesPastWhatIsCommitted() {
+    for (long number = 2; number <= 10; number++) {
+      assertThat(draw(number)).isEqualTo(number);
+    }
+    assertThat(draw(11)).isNull();
+    assertThat(serials.forReplay(action(11), INVOICES, "it")).isNull();
+    assertThat(serials.mayIssue(shown(1))).isFalse();
+  }
+
+  @Test
+  void aBusySequenceSoonWaitsForNoCommit() {
+    int waits = 0;
+    for (int batch = 0; batch < 100; batch++) {
+      for (int action = 0; action < 50; action++) {
+        serials.peek(INVOICES, 0);
+        if (serials.mayIssue(shown(1))) {
+          issueLive();
+        } else {
+          waits++;
+        }
+      }
+      commit();
+    }
+    assertThat(waits).isLessThan(100);
+  }
+
+  @Test
+  void aQuietSequenceHasNoGapAfterAFailover() {
+    for (int second = 1; second <= 2; second++) {
+      serials.tick(second * 1_000_000L);
+    }
+    commit();
+
+    elect();
+
+    reserve(1);
+    assertThat(issueLive()).isEqualTo(2);
   }
 
   @Test
   void theJobsOfAClosedAttemptDrawNothing() {
     serials.stopSharing();
     assertThat(draw(2)).isNull();
+  }
+
+  private void reserve(int numbers) {
+    assertThat(serials.mayIssue(shown(numbers))).isFalse();
+    commit();
+  }
+
+  private static List<Run.Serial> shown(int numbers) {
+    return Collections.nCopies(numbers, new Run.Serial(INVOICES, "it", 0));
   }
 
   private Long draw(long clock) {
