@@ -105,6 +105,26 @@ final class LostRepairTest extends ResumedShop {
     assertThat(inspector.why(sale, null).ruling()).contains(" revoked bot: ");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void alsoIfTheCoordinatorHasLostThatItBeganToPublish(int batchesKept) {
+    ActionId sale =
+        unpick.as("other").call(TillAndLedger.SELL, new TillAndLedger.Sale("ann", "c")).action();
+    Group.Point point = shop.till.point();
+    Group.Point postings = shop.ledger.point();
+    Group.Point orders = shop.coordinator.point();
+    unpick.revoke("other");
+
+    shop.till.stop(0);
+    shop.ledger.stop(0);
+    resume(shop.coordinator, new Group.Point(orders.batches() + 1, orders.term()));
+    resume(shop.till, new Group.Point(point.batches() + batchesKept, point.term()));
+    resume(shop.ledger, postings);
+
+    assertThat(unpick.cluster().inspector(Viewer.operator("operator")).why(sale, null).ruling())
+        .contains(" revoked other: ");
+  }
+
   @Test
   void whyNamesARedoneOrderThatRevokedALabel() {
     ActionId sale =

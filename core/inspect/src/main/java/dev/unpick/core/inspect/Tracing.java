@@ -44,10 +44,7 @@ final class Tracing {
     for (int queries = 0; queries < MOST_QUERIES && steps.size() < MOST_STEPS; queries++) {
       Query.Repair name =
           repair == null ? Query.Repair.LATEST : new Query.Repair(repair.id(), true);
-      List<Long> earlier =
-          steps.isEmpty() || repair == null
-              ? null
-              : redone.computeIfAbsent(repair.id(), _ -> redoneBy(Objects.requireNonNull(repair)));
+      List<Long> earlier = steps.isEmpty() || repair == null ? null : redoneBy(repair);
       var ask = new Leaders.Ask(clue.partition(), new Query.Trace(name, earlier, clue));
       Query.Trail trail = gathering.askAll(List.of(ask), Query.Trail.class).getFirst();
       if (trail == null) {
@@ -75,8 +72,12 @@ final class Tracing {
     return end("The path goes further back.", steps.getLast().affected().action().id());
   }
 
-  /** A redo also finishes the repairs whose ends the coordinator has lost, and cannot list them. */
   private List<Long> redoneBy(RepairView view) {
+    return redone.computeIfAbsent(view.id(), _ -> findRedone(view));
+  }
+
+  /** A redo also finishes the repairs whose ends the coordinator has lost, and cannot list them. */
+  private List<Long> findRedone(RepairView view) {
     boolean redoes =
         view.redone() != null
             || has(view, "redo")
@@ -133,7 +134,8 @@ final class Tracing {
 
   /** A redo works under the rulings of others too. The last that names an action has reached it. */
   private RepairView rulerOf(ActionLabel action, RepairView view) {
-    if (view.redone() == null) {
+    List<Long> others = redoneBy(view);
+    if (others.isEmpty()) {
       return view;
     }
     var query = new Query.ShowAction(action.id().position());
@@ -141,7 +143,7 @@ final class Tracing {
         partitions.ask(action.id().partition(), query, Query.Records.class).items().stream()
             .flatMap(it -> it.via().stream())
             .toList();
-    return Stream.concat(Stream.of(view), view.redone().reversed().stream().map(partitions::repair))
+    return Stream.concat(Stream.of(view), others.reversed().stream().map(partitions::repair))
         .filter(
             it ->
                 it.rulings().stream().anyMatch(ruling -> names(ruling, action, via))
@@ -212,7 +214,10 @@ final class Tracing {
                 })
             .distinct()
             .toList();
-    return sentence(view.orders().getFirst(), String.join(" and ", deeds));
+    boolean onlyRedoes = deeds.isEmpty() && has(view, "redo");
+    return sentence(
+        view.orders().getFirst(),
+        onlyRedoes ? "did earlier work again" : String.join(" and ", deeds));
   }
 
   private static String sentence(RepairView.Order order, String deed) {
