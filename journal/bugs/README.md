@@ -933,3 +933,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2554: a jar's setting could open the signing key to the replay](N2554-setting-opens-the-signing-key.md)
 - [Two checks misjudged a repair whose end the coordinator had lost](ends-that-a-coordinator-has-lost.md)
 - [The check of relapses took an overtaken repair for a later one](relapse-check-and-overtaking.md)
+- [A hot key's next job ran ahead of a cursor](a-late-cursor-on-a-hot-key.md)
+- [`why` ended at a redo, and named no order](why-ended-at-a-redo.md)

@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.Cursor;
 import dev.unpick.core.replay.Finding;
 import dev.unpick.core.replay.JobResources;
 import dev.unpick.core.replay.JobStore;
@@ -108,13 +109,17 @@ final class Drafter {
     private int visited;
     private boolean handedBack;
 
-    /** A key's findings are those of the job up to an index. Its visits are those that are left. */
+    /**
+     * @param findingsEnd a key's findings are those of the job up to this index
+     * @param visits those that are left
+     */
     private record Outcome(
         @Nullable Segment segment,
         Spill.@Nullable Written spill,
         int findingsEnd,
         int made,
-        Map<Position, Visit> visits) {}
+        Map<Position, Visit> visits,
+        List<Cursor.RanOut> ranOut) {}
 
     DraftJob(
         Setting setting, List<RepairQueue.Taken> taken, int visits, boolean first, Position safe) {
@@ -159,7 +164,12 @@ final class Drafter {
         }
         outcomes.add(
             new Outcome(
-                segment, spill, bench.findings().size(), made, left.isEmpty() ? Map.of() : left));
+                segment,
+                spill,
+                bench.findings().size(),
+                made,
+                left.isEmpty() ? Map.of() : left,
+                replay.ranOut()));
       }
       store.keepReads();
       findings.prefetch(bench.findings(), store);
@@ -251,6 +261,21 @@ final class Drafter {
       }
       for (var left : outcome.visits.entrySet()) {
         queue.add(key, left.getKey(), left.getValue().endingBy(present), true);
+      }
+      if (key.ranThrough > setting.through()) {
+        outcome.ranOut.forEach(it -> follow(key, it.cursor().endingBy(present), it.after()));
+      }
+    }
+
+    /**
+     * Takes a cursor on to what was not committed when the job began. That must come before the
+     * key's next job, since a change lasts in the draft until its cursor has met the next set.
+     */
+    private void follow(OpenKey key, Cursor cursor, Position after) {
+      Position from = Position.max(after, Position.after(setting.through()));
+      Position next = parts.history().next(cursor.term(), cursor.stops(), from);
+      if (next != null && next.clock() <= cursor.lastClock()) {
+        queue.add(key, next, Visit.of(cursor), false);
       }
     }
 

@@ -5,7 +5,6 @@ import dev.unpick.core.history.Listings;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.CounterChanges;
-import dev.unpick.core.replay.Cursor;
 import dev.unpick.core.replay.Finding;
 import dev.unpick.core.replay.Message;
 import dev.unpick.core.replay.Segment;
@@ -115,7 +114,6 @@ final class Findings {
   void take(OpenKey key, Finding finding, long through, long now) {
     switch (finding) {
       case Finding.Drafted draft -> drafted(key, draft, now);
-      case Finding.RanOut ranOut -> follow(key, ranOut, through);
       case Finding.Amended amended -> amend(amended);
       case Finding.Changed changed -> notices.tell(changed.notice(), through);
       case Finding.Answered answered -> notices.answerChanged(answered.position(), answered.hash());
@@ -165,19 +163,6 @@ final class Findings {
 
   private boolean isNamedByAnOrder(Action action) {
     return !action.position().isLive() && rulings.haveVerdictOn(action);
-  }
-
-  /** What was not committed when the job began is still in memory. */
-  private void follow(OpenKey key, Finding.RanOut ranOut, long through) {
-    if (key.ranThrough <= through) {
-      return;
-    }
-    Cursor cursor = ranOut.cursor().endingBy(parts.clock().read());
-    Position after = Position.max(ranOut.after(), Position.after(through));
-    Position next = parts.history().next(cursor.term(), cursor.stops(), after);
-    if (next != null && next.clock() <= cursor.lastClock()) {
-      queue.add(key, next, Visit.of(cursor), false);
-    }
   }
 
   void amend(Finding.Amended amended) {

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes on what one key's visits change: to its later actions, to callees, and to readers. */
 final class ChangePropagation {
+  final List<Cursor.RanOut> ranOut = new ArrayList<>(0);
+
   private final KeyView view;
   private final Setting setting;
   private final List<Finding> findings;
@@ -60,7 +62,7 @@ final class ChangePropagation {
     if (next != null && next.clock() <= Math.min(cursor.lastClock(), setting.through())) {
       queue.merge(next, Visit.of(cursor), Visit::plus);
     } else if (cursor.lastClock() > setting.through()) {
-      findings.add(new Finding.RanOut(cursor, after));
+      ranOut.add(new Cursor.RanOut(cursor, after));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.history.Terms;
+import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *     might never end
  */
 public record Cursor(long term, @Nullable RowRef row, long cells, long lastClock) {
+  /** A cursor that has no further stop among the actions that a job could see. */
+  public record RanOut(Cursor cursor, Position after) {}
+
   /** The end of a cursor whose change the partition's thread has not seen yet. */
   public static final long OPEN = Long.MAX_VALUE;
 

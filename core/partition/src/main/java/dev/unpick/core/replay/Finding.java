@@ -49,9 +49,6 @@ public sealed interface Finding {
 
   record Send(int to, Message message) implements Finding {}
 
-  /** A cursor has no further stop among the actions that the job could see. */
-  record RanOut(Cursor cursor, Position after) implements Finding {}
-
   /** The replay of an action waits for numbers that its first run did not take, and has guessed. */
   record NeedsSerials(Action action, List<Run.Serial> guesses, SerialGrant.Kind kind)
       implements Finding {}

@@ -5,6 +5,7 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Encoder;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,10 @@ public final class KeyReplay {
     }
     spread.flush();
     return visits;
+  }
+
+  public List<Cursor.RanOut> ranOut() {
+    return spread.ranOut;
   }
 
   /** What it has changed, or null if nothing. */
