@@ -210,19 +210,21 @@ final class Dispatcher {
       derivedEntries.catchUp(entry, now);
       return !growth.isFull();
     }
-    if (entry.stage() == Stage.GATHERING && reconciler.mayPostAgain(entry)) {
+    if (entry.stage() == Stage.GATHERING && reconciler.stages.mayPostAgain(entry)) {
       reconciler.abandon(entry, now);
       return !growth.isFull();
     }
     // A decision's delay must not turn the correction of what a receiver has into its withdrawal.
     boolean waitedAsNew = entry.stage() == Stage.WAITING && entry.corrected() == null;
     if ((entry.stage() == Stage.WITHHELD || waitedAsNew)
-        && !reconciler.isWithheld(entry)
+        && !reconciler.stages.isWithheld(entry)
         && hasBecomeLate(entry, now)) {
       entry.words.ask(Cause.LATE);
     }
     Cause cause =
-        entry.stage() == Stage.PARKED ? reconciler.causeOf(reconciler.carrierOf(entry)) : null;
+        entry.stage() == Stage.PARKED
+            ? reconciler.stages.causeOf(reconciler.carrierOf(entry))
+            : null;
     if (cause == null || reconciler.lostHoldings.isStated(entry)) {
       reconciler.reconcile(entry, now);
     }
@@ -276,7 +278,7 @@ final class Dispatcher {
   /** Gives the entry an operation with a safe next attempt, or else a reason to wait. */
   private boolean prepare(Entry entry, long now) {
     Operation operation = entry.operation;
-    if (reconciler.causeOf(entry) != null || LostHoldings.supersedesStep(entry)) {
+    if (reconciler.stages.causeOf(entry) != null || LostHoldings.supersedesStep(entry)) {
       return false;
     }
     if (operation == null && reconciler.isCorrected(entry)) {
@@ -286,11 +288,11 @@ final class Dispatcher {
     if (operation == null || !operation.mayHaveArrived()) {
       entry.holder = operations.holderOf(entry, 0);
       if (entry.holder != 0
-          || reconciler.isWithheld(entry)
+          || reconciler.stages.isWithheld(entry)
           || reconciler.groupOf(entry).stream().anyMatch(reconciler::isErased)
           || reconciler.family.isBehind(entry)
           || reconciler.holds.of(entry) != null
-          || reconciler.awaitsGrant(entry)) {
+          || reconciler.stages.awaitsGrant(entry)) {
         return false;
       }
     }
@@ -400,7 +402,7 @@ final class Dispatcher {
     Kinds.Declared declared = kinds.of(entry);
     boolean isInside = declared != null && declared.isInside();
     Retries.learn(operation, outcome, isInside, now);
-    if (reconciler.causeOf(entry) == null) {
+    if (reconciler.stages.causeOf(entry) == null) {
       boolean isNotFound = outcome.kind() == Outcome.Kind.NOT_FOUND;
       Retries.choose(reconciler.kindOrThrow(entry), operation, isNotFound, clock, now);
     }

@@ -50,7 +50,7 @@ record Filing(
             && (operation == null || operation.failures < MAX_AWAITED_FAILURES);
     boolean awaited = false;
     boolean slow = false;
-    if (results.concerns(entry) && !reconciler.holdsItsResult(entry)) {
+    if (results.concerns(entry) && !reconciler.stages.holdsItsResult(entry)) {
       // While a rebooking follows a void, the result waits, so that it changes only once.
       // Once a receiver has put it off, only its own repair's corrections wait, and not for long.
       boolean isPutOff = operation != null && operation.failures > 0;

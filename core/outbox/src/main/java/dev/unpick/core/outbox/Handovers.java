@@ -261,7 +261,7 @@ final class Handovers {
   /** Whoever takes back what an entry holds has to wait for the same repairs. */
   private void noteWithheld(Entry entry, Round round) {
     for (Entry.Listing listing : entry.listings) {
-      if (listing.isOpen() && reconciler.withheld.contains(listing.repair())) {
+      if (listing.isOpen() && reconciler.stages.withheld.contains(listing.repair())) {
         entry.transfers.addGiver(new Entry.Move(entry.id, round.pass(), listing.repair()));
       }
     }

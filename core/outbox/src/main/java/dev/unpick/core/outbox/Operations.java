@@ -155,7 +155,7 @@ final class Operations {
   /** Asks for the permits of all that may share an entry's correction. */
   void claimWith(Entry carrier) {
     for (EffectId id : store.queues.gathered(carrier.addressee(), MAX_MERGED)) {
-      var _ = reconciler.mayBeCorrected(store.get(id));
+      var _ = reconciler.stages.mayBeCorrected(store.get(id));
     }
   }
 
@@ -186,7 +186,7 @@ final class Operations {
       }
       if (!id.equals(carrier.id)
           && new Kinds.Declared(release, kind).equals(kinds.of(member))
-          && reconciler.mayBeCorrected(member)
+          && reconciler.stages.mayBeCorrected(member)
           && holderOf(member, member.holder) == 0
           && messages.add(reconciler.heldKey(member))) {
         Operation share = new Operation(Step.CORRECT, number, member.subject(), member.corrected());

@@ -353,12 +353,12 @@ public final class Outbox {
    * as unanswered nor as awaited. It is not stored, so tell each new leader before it pumps.
    */
   public void withhold(List<Long> repairs) {
-    if (!repairs.containsAll(reconciler.withheld)) {
+    if (!repairs.containsAll(reconciler.stages.withheld)) {
       dispatcher.wake(Stage.WITHHELD);
     }
     dispatcher.wake(Stage.AWAITING_GRANT);
-    reconciler.withheld = List.copyOf(repairs);
-    parts.rounds.withhold(reconciler.withheld);
+    reconciler.stages.withheld = List.copyOf(repairs);
+    parts.rounds.withhold(reconciler.stages.withheld);
   }
 
   /** Every follow-up to the repairs up to this epoch is done, so their corrections may leave. */

@@ -176,7 +176,7 @@ final class Questions {
   /** A release may have just brought what it lacked, and it has yet to go on. */
   private Cause asked(Entry parked) {
     return Objects.requireNonNullElse(
-        reconciler.causeOf(parked),
+        reconciler.stages.causeOf(parked),
         parked.held == null || parked.operation != null
             ? Cause.KIND_MISSING
             : Cause.NO_COMPENSATION);

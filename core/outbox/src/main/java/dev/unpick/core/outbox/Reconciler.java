@@ -1,6 +1,5 @@
 package dev.unpick.core.outbox;
 
-import dev.unpick.core.state.Register;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.attach.Attached;
@@ -16,13 +15,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what each effect waits for, from what is wanted, what the receiver holds and the open
- * operation. Whoever changes an entry calls {@link #reconcile}, which is safe to repeat.
+ * Takes each effect from one operation to the next, and files it under what it waits for. Whoever
+ * changes an entry calls {@link #reconcile}, which is safe to repeat.
  */
 final class Reconciler {
-  /** A lost answer and a look-up that lags are bad luck. More suggests that it will fail again. */
-  private static final int MAX_PASSING_FAILURES = 2;
-
   private final String cluster;
   private final Kinds kinds;
   private final OutboxHost host;
@@ -32,10 +28,8 @@ final class Reconciler {
   private final Results results;
   private final WriteOffs writeOffs;
   private final Filing filing;
-  private final Rounds rounds;
-  private final Register<Long> releasedEpoch;
-  private final Register<List<Long>> awaitingResults;
 
+  final Stages stages;
   final HandoverRecall recall;
   final Holds holds;
   final Permits permits;
@@ -44,13 +38,9 @@ final class Reconciler {
   final Corrections corrections;
   final LostHoldings lostHoldings;
 
-  /** The repairs whose effects start nothing new. */
-  List<Long> withheld = List.of();
-
   Reconciler(OutboxParts parts) {
     boolean isAttached = Attached.is(parts.service.service());
-    awaitingResults = parts.awaitingResults;
-    rounds = parts.rounds;
+    stages = new Stages(parts, this);
     recall = parts.recall;
     holds =
         new Holds(
@@ -65,7 +55,6 @@ final class Reconciler {
     lanes = parts.lanes;
     results = parts.results;
     writeOffs = parts.writeOffs;
-    releasedEpoch = parts.releasedEpoch;
     var leftEffects = new LeftEffects(parts.staging, kinds, results);
     filing = new Filing(store, listings, results, leftEffects, parts.causedEffects, this);
     family = new Family(store, this);
@@ -271,7 +260,7 @@ final class Reconciler {
     List<Entry.Listing> served = entry.listings.stream().limit(entry.listingsServed).toList();
     return served.stream().anyMatch(Entry.Listing::mayBeCompensated)
         ? served::contains
-        : listing -> !withheld.contains(listing.repair());
+        : listing -> !stages.withheld.contains(listing.repair());
   }
 
   /** An attempt of the carrier's operation has been dispatched. */
@@ -289,7 +278,7 @@ final class Reconciler {
   private void place(Entry carrier, List<Entry> group, long now) {
     lostHoldings.consult(carrier, now);
     lostHoldings.dropIfHandedOver(carrier);
-    Stage stage = stageOf(carrier, now);
+    Stage stage = stages.of(carrier, now);
     int lane = 0;
     if (stage.isInLane()) {
       Lane chosen = lanes.of(kindOrThrow(carrier), carrier.subject());
@@ -305,190 +294,9 @@ final class Reconciler {
     }
   }
 
-  private Stage stageOf(Entry entry, long now) {
-    Operation operation = entry.operation;
-    // What is in doubt never waits: it has to be settled while its key is still known.
-    boolean mayWait = operation == null || !operation.mayHaveArrived();
-    // One that is right may have been wrong after an earlier repair, whose round is still open.
-    boolean mayHaveTwin = operation != null || !entry.isRight() || entry.listings.size() > 1;
-    if (mayWait && mayHaveTwin && awaitsTwins(entry)) {
-      return Stage.AWAITING_TWINS;
-    }
-    // Nothing looks at one that is with a person when its repair is let go.
-    boolean isParked = operation != null && operation.cause != null;
-    if (((mayWait || isParked) && holdsItsResult(entry))
-        || (mayWait && mayBeRightOnlyForNow(entry))) {
-      return Stage.WITHHELD;
-    }
-    if (operation == null
-        && !entry.words.isLeft()
-        && entry.isRight()
-        && (results.awaitsCode(entry) || LostHoldings.isAsked(entry))) {
-      return Stage.PARKED;
-    }
-    if (operation == null && entry.isRight()) {
-      entry.words.dropPassingQuestion();
-      return replacedEffects.awaitsTaker(entry) ? Stage.WAITING : Stage.SETTLED;
-    }
-    if (operation == null && !entry.words.isLeft() && isErased(entry)) {
-      entry.words.leaveUnasked();
-    }
-    if (operation == null && entry.words.isLeft()) {
-      return Stage.SETTLED;
-    }
-    if (awaitsOtherPostings(entry)) {
-      return Stage.GATHERING;
-    }
-    if (causeOf(entry) != null) {
-      return Stage.PARKED;
-    }
-    if (mayWait && family.isBehind(entry)) {
-      return Stage.BEHIND;
-    }
-    if (mayWait && isWithheld(entry)) {
-      return Stage.WITHHELD;
-    }
-    // A hold can last for days, and a grant from before it would outlast changes to the approval.
-    Holds.Hold hold = holds.of(entry);
-    if (hold == null && awaitsGrant(entry)) {
-      return Stage.AWAITING_GRANT;
-    }
-    if (operation != null && operation.dueMicros > now) {
-      return Stage.DELAYED;
-    }
-    if (entry.holder != 0) {
-      return Stage.HELD;
-    }
-    if (operation == null && isGathering(entry)) {
-      return Stage.GATHERING;
-    }
-    if (hold != null) {
-      if (hold.stage() == Stage.PARKED) {
-        entry.words.ask(Cause.TELLS_OF_LEFT);
-        entry.words.remark(hold.reason());
-      }
-      return hold.stage();
-    }
-    if (operation != null && operation.failures > 0) {
-      return operation.failures <= MAX_PASSING_FAILURES ? Stage.RETRYING : Stage.FAILING;
-    }
-    return entry.listings.isEmpty() ? Stage.READY : Stage.READY_FOR_REPAIR;
-  }
-
-  /** One that a person is asked about stays with them. Their word is what waits. */
-  private boolean awaitsTwins(Entry entry) {
-    return rounds.isOpen(entry.epoch)
-        || (recall.isOpen()
-            && !entry.listings.isEmpty()
-            && !entry.words.isLeft()
-            && causeOf(entry) == null);
-  }
-
-  /**
-   * A repair's postings leave in no order, so a handler may refuse one only because another is yet
-   * to come. It is tried again once they have all been answered, and only then goes to a person.
-   */
-  boolean mayPostAgain(Entry entry) {
-    return isRefusedPosting(entry) && entry.epoch <= releasedEpoch.get();
-  }
-
-  private boolean awaitsOtherPostings(Entry entry) {
-    return isRefusedPosting(entry)
-        && entry.epoch > releasedEpoch.get()
-        && entry.stage() != Stage.PARKED
-        && !entry.words.isLeftAlone();
-  }
-
-  private boolean isRefusedPosting(Entry entry) {
-    return entry.operation != null && entry.operation.cause == Cause.REFUSED && isPosting(entry);
-  }
-
   boolean isPosting(Entry entry) {
     Kinds.Declared declared = kinds.of(entry);
     return declared != null && declared.isInside();
-  }
-
-  /** A move sends nothing, but its result's handler may, and no limit would count that. */
-  boolean holdsItsResult(Entry entry) {
-    return withheld.contains(entry.transfers.repair()) && results.isOutOfStep(entry);
-  }
-
-  /** Its last repair may yet be stopped, and no status that had closed could open again. */
-  private boolean mayBeRightOnlyForNow(Entry entry) {
-    int last = entry.listings.size() - 1;
-    return last > 0 && entry.isRight() && entry.isUnsent(last, withheld);
-  }
-
-  boolean isWithheld(Entry entry) {
-    return !withheld.isEmpty()
-        && (entry.listings.stream().anyMatch(one -> one.isOpen() && withheld.contains(one.repair()))
-            || entry.transfers.givers().stream()
-                .anyMatch(giver -> withheld.contains(giver.repair()))
-            || withheld.contains(entry.payer()));
-  }
-
-  /** A correction waits for all grants, so that none comes between a recipient's messages. */
-  boolean awaitsGrant(Entry entry) {
-    return !permits.allows(entry)
-        || (entry.operation == null && permits.awaitsAnswer(withheld) && isCorrected(entry));
-  }
-
-  /** Whether an effect that needs a correction may be part of one now. */
-  boolean mayBeCorrected(Entry entry) {
-    return !LostHoldings.isAsked(entry)
-        && !isErased(entry)
-        && !isGathering(entry)
-        && !awaitsTwins(entry)
-        && !isWithheld(entry)
-        && !family.isBehind(entry)
-        && holds.of(entry) == null
-        && permits.allows(entry);
-  }
-
-  private boolean isGathering(Entry entry) {
-    return (entry.epoch > releasedEpoch.get()
-            || entry.listings.stream()
-                .anyMatch(one -> one.isOpen() && awaitingResults.get().contains(one.repair())))
-        && kindOrThrow(entry).compensation() instanceof Compensation.Correction;
-  }
-
-  /** Why a carrier with work to do cannot go on without a person, if it cannot. */
-  @Nullable Cause causeOf(Entry carrier) {
-    if (carrier.words.isOldLeft()) {
-      return Cause.REPLACES_LEFT;
-    }
-    if (carrier.operation != null && carrier.operation.cause != null) {
-      return carrier.operation.cause;
-    }
-    Kinds.Declared declared = kinds.of(carrier);
-    if (declared == null) {
-      return Cause.KIND_MISSING;
-    }
-    boolean isFinal = carrier.held != null && declared.compensation() instanceof Compensation.None;
-    if (!isFinal && !kinds.receiversInDoubt(carrier).isEmpty()) {
-      return Cause.RECEIVER_UNKNOWN;
-    }
-    if (LostHoldings.isAsked(carrier) && (carrier.doubts.hadOtherGoal() || !isFinal)) {
-      return carrier.doubts.hadOtherGoal() ? Cause.HOLDING_UNKNOWN : Cause.MAYBE_SENT;
-    }
-    boolean asksOtherwise =
-        carrier.operation == null
-            && carrier.words.question() != null
-            && carrier.words.question() != Cause.LATE;
-    if (!isFinal && !asksOtherwise && lostHoldings.lacksKey(carrier)) {
-      return Cause.KEY_UNKNOWN;
-    }
-    if (carrier.operation != null) {
-      return isFinal && carrier.operation.step == Operation.Step.VOID && declared.isInside()
-          ? Cause.NO_COMPENSATION
-          : null;
-    }
-    if (isFinal) {
-      return Cause.NO_COMPENSATION;
-    }
-    return carrier.held != null && carrier.words.question() == Cause.LATE
-        ? null
-        : carrier.words.question();
   }
 
   /** Whether what an entry holds is taken back by a correction. */

@@ -219,7 +219,7 @@ final class Resolver {
   }
 
   private @Nullable Cause askedOfLoss(Entry carrier) {
-    Cause cause = carrier.stage() == Stage.PARKED ? reconciler.causeOf(carrier) : null;
+    Cause cause = carrier.stage() == Stage.PARKED ? reconciler.stages.causeOf(carrier) : null;
     return cause != null && cause.isOfLoss() ? cause : null;
   }
 
@@ -229,7 +229,7 @@ final class Resolver {
       return null;
     }
     String name = Results.parse(answer).path("receiver").asText("");
-    if (reconciler.causeOf(carrier) != Cause.RECEIVER_UNKNOWN) {
+    if (reconciler.stages.causeOf(carrier) != Cause.RECEIVER_UNKNOWN) {
       if (!answer.isEmpty()) {
         throw conflict(carrier, "is not asked where it went, so send takes no input");
       }

@@ -29,7 +29,7 @@ final class DraftParts {
 
   private static final long MOST_BYTES = 16 * Quota.PAGE_BYTES;
 
-  private final NavigableMap<Position, KeyDraft.Entry> entries = new TreeMap<>();
+  private final NavigableMap<Position, DraftEntry> entries = new TreeMap<>();
   private final Set<Position> held = new HashSet<>();
   private final List<Part> free = new ArrayList<>();
   private final Quota quota = new Quota(MOST_ACTIONS, MOST_BYTES);
@@ -41,7 +41,7 @@ final class DraftParts {
    *
    * @param last it is final once the present partitions' frontier has passed this
    */
-  record Part(Map<Position, KeyDraft.Entry> entries, Map<RowRef, Long> cells, Position last) {}
+  record Part(Map<Position, DraftEntry> entries, Map<RowRef, Long> cells, Position last) {}
 
   /**
    * A cell must be final up to the order, or it could show a value that is neither old nor right.
@@ -49,7 +49,7 @@ final class DraftParts {
   DraftParts(KeyView view, Exposure exposure, Position order) {
     var actions = new KeyActions(view, exposure, quota);
     for (KeyDraft.Placed placed : view.draft.entriesAfter(Position.START)) {
-      KeyDraft.Entry entry = view.draft.entry(placed.position());
+      DraftEntry entry = view.draft.entry(placed.position());
       if (quota.isSpent()) {
         return;
       }
@@ -90,15 +90,15 @@ final class DraftParts {
 
   private void take(Revised action, HeldCells cells) {
     Position position = action.action().position();
-    KeyDraft.Entry entry = entries.get(position);
-    boolean parked = entry != null && entry.is(KeyDraft.Entry.WAITS);
+    DraftEntry entry = entries.get(position);
+    boolean parked = entry != null && entry.is(DraftEntry.WAITS);
     if (cells.take(action, parked) && entry != null && judges(entry)) {
       held.add(position);
     }
   }
 
   private void checkCells(Position position, HeldCells cells) {
-    KeyDraft.Entry entry = entries.get(position);
+    DraftEntry entry = entries.get(position);
     if (entry != null
         && judges(entry)
         && entry.steps().stream()
@@ -108,11 +108,11 @@ final class DraftParts {
   }
 
   /** Any other entry only corrects before-images, and a later one may do so again. */
-  private static boolean judges(KeyDraft.Entry entry) {
-    return entry.is(KeyDraft.Entry.REVISES | KeyDraft.Entry.WAITS);
+  private static boolean judges(DraftEntry entry) {
+    return entry.is(DraftEntry.REVISES | DraftEntry.WAITS);
   }
 
-  private static Map<RowRef, Long> cellsOf(KeyDraft.Entry entry) {
+  private static Map<RowRef, Long> cellsOf(DraftEntry entry) {
     var cells = new LinkedHashMap<RowRef, Long>(2);
     entry.steps().forEach(step -> HeldCells.add(cells, step.row(), Cells.bit(step.cell())));
     return cells;
@@ -136,12 +136,12 @@ final class DraftParts {
   }
 
   private Part takePart(Map<Cell, List<Position>> sharers) {
-    var members = new TreeMap<Position, KeyDraft.Entry>();
+    var members = new TreeMap<Position, DraftEntry>();
     var cells = new LinkedHashMap<RowRef, Long>(2);
     Position last = Position.START;
     for (var todo = new ArrayList<>(List.of(entries.firstKey())); !todo.isEmpty(); ) {
       Position position = todo.removeLast();
-      KeyDraft.Entry entry = entries.remove(position);
+      DraftEntry entry = entries.remove(position);
       if (entry != null) {
         members.put(position, entry);
         last = judges(entry) ? Position.max(last, position) : last;

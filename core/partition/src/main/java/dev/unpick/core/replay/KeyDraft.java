@@ -8,9 +8,7 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
-import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
-import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.Store;
@@ -43,7 +41,7 @@ public final class KeyDraft {
   private static final int BYTES_PER_ITEM = 200;
 
   /** Hides an entry that has been spilled. */
-  private static final Entry REMOVED = new Entry(Entry.NO_ADDRESS, 0, List.of());
+  private static final DraftEntry REMOVED = new DraftEntry(DraftEntry.NO_ADDRESS, 0, List.of());
 
   final String key;
   final int pageSteps;
@@ -53,10 +51,10 @@ public final class KeyDraft {
   final Map<Long, Long> largeValues = new HashMap<>(0);
 
   /** Those that are not left to the spill. */
-  private TreeMap<Position, Entry> entries = new TreeMap<>();
+  private TreeMap<Position, DraftEntry> entries = new TreeMap<>();
 
   /** Those of them that have changed since the last spill. Null unless it still holds that. */
-  private @Nullable TreeMap<Position, Entry> newer;
+  private @Nullable TreeMap<Position, DraftEntry> newer;
 
   private Map<RowRef, DraftRow> rows = new LinkedHashMap<>(4);
 
@@ -78,46 +76,8 @@ public final class KeyDraft {
 
   private @Nullable List<DraftRow> sorted;
 
-  /**
-   * What the draft makes of one action.
-   *
-   * @param address of its {@link RevisionEntry}, if it has one
-   */
-  record Entry(long address, int flags, List<Step> steps) {
-    static final long NO_ADDRESS = -1;
-    static final int REVISES = 1;
-    static final int WAITS = 2;
-    static final int CHANGES_EFFECTS = 4;
-    static final int UNDECIDED = 8;
-    static final int WAS_UNDECIDED = 16;
-    static final int HAS_EFFECTS = 32;
-
-    /** A plan stood in for one of its serial numbers. */
-    static final int PREVIEWS = 64;
-
-    /** A part of the key has switched, so history may not have what its published run has read. */
-    static final int REBASED = 256;
-
-    static final Codec<Entry> CODEC =
-        new Codec<>(
-            (out, e) -> out.signed(e.address).number(e.flags).list(e.steps, Step.CODEC.writer()),
-            in -> new Entry(in.signed(), in.count(), in.list(Step.CODEC.reader())));
-
-    boolean isEmpty() {
-      return address == NO_ADDRESS && steps.isEmpty();
-    }
-
-    boolean is(int anyFlag) {
-      return (flags & anyFlag) != 0;
-    }
-
-    @Nullable RevisionRef ref(long epoch) {
-      return address == NO_ADDRESS ? null : new RevisionRef(epoch, address, is(REVISES));
-    }
-  }
-
   /** An entry that may lack its steps, and how many bytes were loaded for it. */
-  record Placed(Position position, Entry entry, int bytes) {}
+  record Placed(Position position, DraftEntry entry, int bytes) {}
 
   /**
    * Builds it from its segments.
@@ -300,23 +260,23 @@ public final class KeyDraft {
         keys, page.live(), quota.isSpent() ? keys.getLast() + "\0" : page.until());
   }
 
-  @Nullable Entry entry(Position position) {
+  @Nullable DraftEntry entry(Position position) {
     return entry(position, true);
   }
 
-  /** See {@link Entry#REBASED}. */
+  /** See {@link DraftEntry#REBASED}. */
   boolean isRebased(Position position) {
-    Entry entry = entry(position, false);
-    return entry != null && entry.is(Entry.REBASED);
+    DraftEntry entry = entry(position, false);
+    return entry != null && entry.is(DraftEntry.REBASED);
   }
 
   @Nullable RevisionRef ref(Position position, long epoch) {
-    Entry entry = entry(position, false);
+    DraftEntry entry = entry(position, false);
     return entry == null ? null : entry.ref(epoch);
   }
 
-  private @Nullable Entry entry(Position position, boolean withSteps) {
-    Entry held = entries.get(position);
+  private @Nullable DraftEntry entry(Position position, boolean withSteps) {
+    DraftEntry held = entries.get(position);
     if (held != null || spill == null || spill.lastEntry().isBefore(position)) {
       return REMOVED.equals(held) ? null : held;
     }
@@ -325,20 +285,12 @@ public final class KeyDraft {
   }
 
   /** A spilled entry names its steps' cells, whose chains have them at its position. */
-  private Entry decode(byte[] bytes, @Nullable Position stepsAt) {
+  private DraftEntry decode(byte[] bytes, @Nullable Position stepsAt) {
     var in = new Decoder(bytes);
-    return new Entry(
+    return new DraftEntry(
         in.signed(),
         in.count(),
         stepsAt == null ? List.of() : in.list(i -> row(i.row()).chain(i.count()).at(stepsAt)));
-  }
-
-  private static byte[] encode(Entry entry) {
-    return new Encoder()
-        .signed(entry.address)
-        .number(entry.flags)
-        .list(entry.steps, (out, step) -> out.row(step.row()).number(step.cell()))
-        .toBytes();
   }
 
   /** In position order. Some may be empty. */
@@ -357,8 +309,8 @@ public final class KeyDraft {
   }
 
   /** Sets or removes the entry at a position, and with it the steps of its cells. */
-  void put(Position position, @Nullable Entry entry) {
-    Entry old = entry(position);
+  void put(Position position, @Nullable DraftEntry entry) {
+    DraftEntry old = entry(position);
     if (entry == null && spill == null) {
       entries.remove(position);
     } else {
@@ -368,11 +320,11 @@ public final class KeyDraft {
       }
     }
     weight += BYTES_PER_ITEM + position.suffix().length();
-    List<Step> steps = entry == null ? List.of() : entry.steps;
-    if (old != null && !old.steps.isEmpty()) {
+    List<Step> steps = entry == null ? List.of() : entry.steps();
+    if (old != null && !old.steps().isEmpty()) {
       var kept = new HashSet<Cell>();
       steps.forEach(step -> kept.add(new Cell(step.row(), step.cell())));
-      for (Step step : old.steps) {
+      for (Step step : old.steps()) {
         if (!kept.contains(new Cell(step.row(), step.cell()))) {
           put(position, step, null);
         }
@@ -383,7 +335,7 @@ public final class KeyDraft {
     }
     uncounted += position.isBefore(stageAt) ? 1 : 0;
     first = Position.min(first, position);
-    if (entry != null && entry.is(Entry.REVISES | Entry.WAITS)) {
+    if (entry != null && entry.is(DraftEntry.REVISES | DraftEntry.WAITS)) {
       last = Position.max(last, position);
     }
   }
@@ -470,7 +422,7 @@ public final class KeyDraft {
         };
     entries.forEach(
         (position, entry) ->
-            put.accept(old.entryKey(position), REMOVED.equals(entry) ? null : encode(entry)));
+            put.accept(old.entryKey(position), REMOVED.equals(entry) ? null : entry.spilled()));
     long[] lastPage = {old.lastPage()};
     ToLongFunction<byte[]> pages =
         page -> {

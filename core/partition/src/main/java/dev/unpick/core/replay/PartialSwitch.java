@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * entries then lie on top of a history that has them.
  */
 public final class PartialSwitch {
-  private static final KeyDraft.Entry PUBLISHED =
-      new KeyDraft.Entry(KeyDraft.Entry.NO_ADDRESS, KeyDraft.Entry.REBASED, List.of());
+  private static final DraftEntry PUBLISHED =
+      new DraftEntry(DraftEntry.NO_ADDRESS, DraftEntry.REBASED, List.of());
 
   private final List<Publication.Published> entries = new ArrayList<>();
   private final List<Publication.RowPatch> rows = new ArrayList<>();
@@ -127,12 +127,12 @@ public final class PartialSwitch {
 
   private Segment rebase(KeyView view, List<Position> switched, Position staged) {
     KeyDraft draft = view.draft;
-    var changed = new LinkedHashMap<Position, KeyDraft.Entry>();
+    var changed = new LinkedHashMap<Position, DraftEntry>();
     for (KeyDraft.Placed placed : draft.entriesAfter(Position.START)) {
-      KeyDraft.Entry entry = draft.entry(placed.position());
-      if (entry != null && !entry.is(KeyDraft.Entry.REBASED)) {
-        int flags = entry.flags() | KeyDraft.Entry.REBASED;
-        changed.put(placed.position(), new KeyDraft.Entry(entry.address(), flags, entry.steps()));
+      DraftEntry entry = draft.entry(placed.position());
+      if (entry != null && !entry.is(DraftEntry.REBASED)) {
+        int flags = entry.flags() | DraftEntry.REBASED;
+        changed.put(placed.position(), new DraftEntry(entry.address(), flags, entry.steps()));
       }
     }
     switched.forEach(position -> changed.put(position, PUBLISHED));
@@ -140,7 +140,7 @@ public final class PartialSwitch {
     changed.forEach(
         (position, entry) -> {
           draft.put(position, entry);
-          out.position(position).optional(entry, KeyDraft.Entry.CODEC.writer());
+          out.position(position).optional(entry, DraftEntry.CODEC.writer());
         });
     return Segment.of(
         draft.key,

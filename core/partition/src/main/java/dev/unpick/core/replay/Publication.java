@@ -191,13 +191,13 @@ public record Publication(
 
   /** Returns about how many bytes it holds. */
   static long publish(
-      KeyView view, Position position, KeyDraft.Entry entry, RevisionRef ref, List<Published> to) {
-    if (entry.is(KeyDraft.Entry.WAITS) && !view.setting.alone()) {
+      KeyView view, Position position, DraftEntry entry, RevisionRef ref, List<Published> to) {
+    if (entry.is(DraftEntry.WAITS) && !view.setting.alone()) {
       throw new IllegalStateException(position + " is published while it waits for an answer");
     }
     Effects effects = null;
     long bytes = 0;
-    if (entry.is(KeyDraft.Entry.CHANGES_EFFECTS)) {
+    if (entry.is(DraftEntry.CHANGES_EFFECTS)) {
       StoredAction stored = view.stored(position, null);
       Revised before = stored.revised();
       Revised after = Objects.requireNonNull(stored.plus(ref).revised());
@@ -206,10 +206,10 @@ public record Publication(
       bytes = old.outputChars() + after.current().outputChars();
     }
     Boolean undecided =
-        entry.is(KeyDraft.Entry.UNDECIDED | KeyDraft.Entry.WAS_UNDECIDED)
-            ? entry.is(KeyDraft.Entry.UNDECIDED)
+        entry.is(DraftEntry.UNDECIDED | DraftEntry.WAS_UNDECIDED)
+            ? entry.is(DraftEntry.UNDECIDED)
             : null;
-    to.add(new Published(position, ref, undecided, entry.is(KeyDraft.Entry.HAS_EFFECTS), effects));
+    to.add(new Published(position, ref, undecided, entry.is(DraftEntry.HAS_EFFECTS), effects));
     return bytes;
   }
 }

@@ -76,7 +76,7 @@ final class Redraft {
   private boolean isOutdated() {
     return visited.guessed()
         || visit.rebased()
-        || (setting.applying() && visited.is(KeyDraft.Entry.PREVIEWS))
+        || (setting.applying() && visited.is(DraftEntry.PREVIEWS))
         || (was != null && was.failsUnasked(stored.action()));
   }
 
@@ -134,15 +134,15 @@ final class Redraft {
     List<Finding> notices = spread.notices(position, moved, footprint.steps, source);
 
     // Nothing below can be paused.
-    KeyDraft.Entry old = visited.old();
-    long address = old == null ? KeyDraft.Entry.NO_ADDRESS : old.address();
+    DraftEntry old = visited.old();
+    long address = old == null ? DraftEntry.NO_ADDRESS : old.address();
     boolean previews = previews();
     if (!Objects.equals(entry, visited.drafted())
-        || previews != visited.is(KeyDraft.Entry.PREVIEWS)
+        || previews != visited.is(DraftEntry.PREVIEWS)
         || visit.rebased()) {
       address =
           entry == null
-              ? KeyDraft.Entry.NO_ADDRESS
+              ? DraftEntry.NO_ADDRESS
               : bench.writer.add(out -> entry.write(out, stored.action()));
       report(entry == null ? null : entry.revision(), address, postings, previews);
       passOnOutputs();
@@ -173,7 +173,7 @@ final class Redraft {
   /** Only an applied repair renews a claim, so even a number that it had before is drawn again. */
   private boolean previews() {
     if (waiting != null) {
-      return visited.is(KeyDraft.Entry.PREVIEWS);
+      return visited.is(DraftEntry.PREVIEWS);
     }
     return !setting.applying()
         && revision != null
@@ -183,20 +183,18 @@ final class Redraft {
 
   private int flags(boolean previews) {
     int flags =
-        (visited.is(KeyDraft.Entry.REBASED) ? KeyDraft.Entry.REBASED : 0)
-            | (previews ? KeyDraft.Entry.PREVIEWS : 0);
+        (visited.is(DraftEntry.REBASED) ? DraftEntry.REBASED : 0)
+            | (previews ? DraftEntry.PREVIEWS : 0);
     if (revision == null && waiting == null) {
       return flags;
     }
     return flags
-        | (revision == null ? 0 : KeyDraft.Entry.REVISES)
-        | (waiting == null ? 0 : KeyDraft.Entry.WAITS)
-        | (published.effects().equals(run.effects()) ? 0 : KeyDraft.Entry.CHANGES_EFFECTS)
-        | (hasEffects() ? KeyDraft.Entry.HAS_EFFECTS : 0)
-        | (revision != null && revision.awaitsDecision() ? KeyDraft.Entry.UNDECIDED : 0)
-        | (revision != null && stored.standing().awaitsDecision()
-            ? KeyDraft.Entry.WAS_UNDECIDED
-            : 0);
+        | (revision == null ? 0 : DraftEntry.REVISES)
+        | (waiting == null ? 0 : DraftEntry.WAITS)
+        | (published.effects().equals(run.effects()) ? 0 : DraftEntry.CHANGES_EFFECTS)
+        | (hasEffects() ? DraftEntry.HAS_EFFECTS : 0)
+        | (revision != null && revision.awaitsDecision() ? DraftEntry.UNDECIDED : 0)
+        | (revision != null && stored.standing().awaitsDecision() ? DraftEntry.WAS_UNDECIDED : 0);
   }
 
   private boolean hasEffects() {
@@ -204,13 +202,13 @@ final class Redraft {
   }
 
   private void put(long address, int flags, List<Step> steps, Encoder changes) {
-    var next = new KeyDraft.Entry(address, flags, steps);
-    next = next.isEmpty() && !next.is(KeyDraft.Entry.REBASED) ? null : next;
+    var next = new DraftEntry(address, flags, steps);
+    next = next.isEmpty() && !next.is(DraftEntry.REBASED) ? null : next;
     if (!Objects.equals(next, visited.old())) {
       long weight = view.draft.weight();
       view.draft.put(position, next);
       bench.drafted(view.draft.weight() - weight);
-      changes.position(position).optional(next, KeyDraft.Entry.CODEC.writer());
+      changes.position(position).optional(next, DraftEntry.CODEC.writer());
     }
   }
 
@@ -219,7 +217,7 @@ final class Redraft {
     boolean waits = waiting != null;
     if (imaged == null
         && was == null
-        && (visited.early() || !(waits || visited.is(KeyDraft.Entry.WAITS)))) {
+        && (visited.early() || !(waits || visited.is(DraftEntry.WAITS)))) {
       return;
     }
     long listing =

@@ -69,7 +69,7 @@ public record Segment(
   static Status readEntries(
       byte[] bytes,
       BiConsumer<Spill, Status> base,
-      BiConsumer<Position, KeyDraft.@Nullable Entry> entry) {
+      BiConsumer<Position, @Nullable DraftEntry> entry) {
     var in = new Decoder(bytes);
     Status status = read(bytes, in).status;
     while (in.hasMore()) {
@@ -77,7 +77,7 @@ public record Segment(
       if (position.equals(Position.END)) {
         base.accept(Spill.CODEC.reader().apply(in), status);
       } else {
-        entry.accept(position, in.optional(KeyDraft.Entry.CODEC.reader()));
+        entry.accept(position, in.optional(DraftEntry.CODEC.reader()));
       }
     }
     return status;

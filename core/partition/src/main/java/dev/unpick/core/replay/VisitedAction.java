@@ -27,7 +27,7 @@ public record VisitedAction(
     Revised stored,
     @Nullable Action created,
     @Nullable RevisionEntry drafted,
-    KeyDraft.@Nullable Entry old,
+    @Nullable DraftEntry old,
     @Nullable String offered,
     boolean guessed,
     boolean early) {

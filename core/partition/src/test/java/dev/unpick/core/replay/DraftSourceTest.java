@@ -68,7 +68,7 @@ final class DraftSourceTest {
 
     Position set = Position.live(15, 1);
     var step = new Step(LINE, 1, Step.Kind.VALUE, new Value.Whole(7), 0);
-    view.draft.put(set, new KeyDraft.Entry(KeyDraft.Entry.NO_ADDRESS, 0, List.of(step)));
+    view.draft.put(set, new DraftEntry(DraftEntry.NO_ADDRESS, 0, List.of(step)));
 
     assertThat(view.steadyUntil(LINE, Cells.bit(1), READ_AT)).isEqualTo(set);
   }
