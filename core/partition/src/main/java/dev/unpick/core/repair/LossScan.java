@@ -137,9 +137,8 @@ final class LossScan {
 
   private void check(Action action) {
     for (Reads.Remote read : action.run().reads().remotes()) {
-      // A read just after the last action that is left may have seen a lost repair's values.
-      Position next = Position.after(read.point().clock() + 1);
-      if (mayBeLost(read.partition(), next) && !isEmptied(read.partition())) {
+      // However old the read, its source may have lost the note of this reader. Asking renews that.
+      if (mayBeLost(read.partition(), action.position()) && !isEmptied(read.partition())) {
         notices.doubt(read);
         queue.add(action.key(), action.position(), Visit.PLAIN);
       }
