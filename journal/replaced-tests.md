@@ -504,3 +504,11 @@ Now an added call does not count as having run in another's place if all of thes
 | `ReplacedLeaderTest`: two tests of the list of numbers in doubt | `theyIssueNoSerialNumberTwice` replaces them | They accepted a number that came twice, if it was listed |
 | `SerialsThroughFailoversTest`, `SerialsTest`, the simulator's `PlansTakeNoNumbers` | Each change of leader may leave one gap | Weaker, as [the promise now is](reserving-serial-numbers.md). Under one leader there is still none |
 | `ResumeSimulationTest.aRepeatedResumeThatMeetsTheElectionOfTheFirstForksNothing` | The link is cut after the first survivor has obeyed the first order, not before | The first now needs the other's promise. The second order and the assertions are the same |
+
+## Retries that never leave a quiet second
+
+Seed 289447121957 failed because `MemoryCluster.settle` found effects "still flowing" after a minute. The check was wrong. The simulator had lost a release for good, and a dozen postings could run on no other.
+Each was retried with a growing pause, as the manual promises for an hour, and the pauses had reached 6 s. One such posting lets `settle` end. Together they never left a quiet second.
+
+From its 17th attempt on, a retry that comes more than that second after the last of the same effect no longer counts as activity. A quicker one counts as before, and so does one that succeeds.
+The run must still end with every effect settled or with a person.

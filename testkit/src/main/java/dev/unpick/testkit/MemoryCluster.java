@@ -5,6 +5,7 @@ import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
@@ -37,6 +38,8 @@ public final class MemoryCluster {
   /** Longer than a machine waits before it resends. */
   private static final long QUIET_MICROS = 1_000_000;
 
+  private static final int MANY_ATTEMPTS = 16;
+
   /** Sees each batch just after it has been applied to its group's store. */
   @FunctionalInterface
   public interface CommitListener {
@@ -46,6 +49,7 @@ public final class MemoryCluster {
   private final Timeline timeline = new Timeline();
   private final Network network = new Network(this);
   private final List<Group> groups = new ArrayList<>();
+  private final Map<EffectId, Long> retriedAt = new HashMap<>();
   private final List<CommitListener> listeners = new ArrayList<>();
   private final Map<Long, List<Service>> keptCode = new HashMap<>();
   private final Settings settings;
@@ -201,7 +205,7 @@ public final class MemoryCluster {
 
   /**
    * Runs until no action has been recorded and no effect sent for a second. Looking one up does not
-   * count, since that may rightly go on for an hour, unless it is found.
+   * count, since that may rightly go on for an hour, unless it is found. Nor does a retry that has backed off for longer than that second.
    */
   public void settle() {
     lastActivity = timeline.now();
@@ -220,7 +224,7 @@ public final class MemoryCluster {
 
   void dispatch(int group, Attempt attempt, Consumer<OutboxCommand.Attempted> answer) {
     dispatchListener.accept(attempt);
-    if (attempt.verb() != Attempt.Verb.LOOK_UP) {
+    if (attempt.verb() != Attempt.Verb.LOOK_UP && !hasBackedOff(attempt)) {
       lastActivity = timeline.now();
     }
     Consumer<OutboxCommand.Attempted> back =
@@ -231,6 +235,13 @@ public final class MemoryCluster {
           timeline.after(conditions.receiverDelay(group), () -> answer.accept(report));
         };
     timeline.after(conditions.receiverDelay(group), () -> carryOut(group, attempt, back));
+  }
+
+  /** One such effect leaves quiet spells between its attempts. Many together need not. */
+  private boolean hasBackedOff(Attempt attempt) {
+    Long last =
+        attempt.number() < MANY_ATTEMPTS ? null : retriedAt.put(attempt.effect(), timeline.now());
+    return last != null && timeline.now() - last > QUIET_MICROS;
   }
 
   private void carryOut(int group, Attempt attempt, Consumer<OutboxCommand.Attempted> back) {
