@@ -495,7 +495,7 @@ Now an added call does not count as having run in another's place if all of thes
 
 ## A lost discarding
 
-`RepairVerifierTest.norIsOneThatLostThePlansDiscarding` expected a discarded plan to be shown as `done`, which was the bug. It now expects `discarded`, with the same value and verdict. `verify`'s allowance for such plans is deleted.
+`RepairVerifierTest.norIsOneThatLostThePlansDiscarding` expected a discarded plan to be shown as `done`, which was the bug. It now expects `discarded`, with the same value and verdict. `verify` still allows for such plans, which 0.6.0 may have stored.
 
 ## Reserved serial numbers, and promises before a resume
 

@@ -5,10 +5,10 @@ import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
-import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Query;
@@ -205,7 +205,8 @@ public final class MemoryCluster {
 
   /**
    * Runs until no action has been recorded and no effect sent for a second. Looking one up does not
-   * count, since that may rightly go on for an hour, unless it is found. Nor does a retry that has backed off for longer than that second.
+   * count, since that may rightly go on for an hour, unless it is found. Nor does a retry that has
+   * backed off for longer than that second.
    */
   public void settle() {
     lastActivity = timeline.now();

@@ -3,8 +3,8 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
-import dev.unpick.model.Catalog;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.history.Status;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;

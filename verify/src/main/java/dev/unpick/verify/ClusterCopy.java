@@ -101,7 +101,26 @@ public final class ClusterCopy {
 
   /** The same, with each revocation as far as it still holds after the orders that are lost. */
   List<RepairView> repairsInForce() {
-    return mayHaveLostOrders() ? new LostPardons(archive, repairs).applied() : repairs;
+    return mayHaveLostOrders()
+        ? new LostPardons(archive, withoutLostDiscards()).applied()
+        : repairs;
+  }
+
+  /**
+   * Up to release 0.6.0, a plan that was discarded in a lost history could be stored as done. Only
+   * a revision under its number shows that it was applied.
+   */
+  private List<RepairView> withoutLostDiscards() {
+    Set<Long> revisers = lostRevisers();
+    return repairs.stream()
+        .filter(
+            it ->
+                it.order() != 0
+                    || it.doneMicros() == 0
+                    || archive.hasOrdersOf(it.id())
+                    || revisers.contains(it.id())
+                    || it.rulings().stream().anyMatch(Ruling.OnPrincipal.class::isInstance))
+        .toList();
   }
 
   RepairView doneRepair(long id) {
