@@ -512,3 +512,9 @@ Each was retried with a growing pause, as the manual promises for an hour, and t
 
 From its 17th attempt on, a retry that comes more than that second after the last of the same effect no longer counts as activity. A quicker one counts as before, and so does one that succeeds.
 The run must still end with every effect settled or with a person.
+
+## A waiting call that a half-published repair has restored
+
+Seed 289447122619. A revocation withdrew a call that was waiting. A reinstatement restored it, and it ran, as [a waiting call whose amendment is final](../docs/internals/architecture.md#invariants) must, before its parent had switched. An overtaker then ended, and the oracle judged that moment.
+It allowed for a call that is ahead of its parent, but knew one only by an input other than the one first sent. `verify` would have raised the same false alarm. Beside an unfinished repair, it now also takes as recorded a call that has no revision and ran after that repair was ordered.
+Nothing is left out once all repairs are done. `RestoredCallTest` has the case, and one that ran earlier and is still found wrong.

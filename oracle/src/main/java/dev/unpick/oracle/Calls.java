@@ -234,7 +234,7 @@ final class Calls {
     }
     Sent sent = action.position().isLive() ? arrive(partition, action, origin) : null;
     if (exemptions.hasExpiredParent(action)
-        || (sent != null && exemptions.mayBeAheadOfParent(action, sent.call))) {
+        || (sent != null && exemptions.mayBeAheadOfParent(call, sent.call))) {
       return call.offered();
     }
     return sent == null ? null : sent.input;

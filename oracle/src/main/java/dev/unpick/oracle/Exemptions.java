@@ -28,6 +28,7 @@ final class Exemptions {
   private final Catalog catalog;
   private final long fromClock;
   private final Set<Long> unfinishedRepairs;
+  private final long unfinishedSince;
 
   /** The keys, and the answers, that those have changed or are about to. */
   private final SpillMap unsettled;
@@ -35,10 +36,14 @@ final class Exemptions {
   private final BloomFilter mayBeUnsettled;
   private final Queue<Action> orphans = new ConcurrentLinkedQueue<>();
 
-  Exemptions(Catalog catalog, Histories histories, Set<Long> unfinishedRepairs, Scratch scratch) {
+  /** The repairs that may be partly published, and when the first of them was ordered. */
+  record Unfinished(Set<Long> repairs, long sinceMicros) {}
+
+  Exemptions(Catalog catalog, Histories histories, Unfinished unfinished, Scratch scratch) {
     this.catalog = catalog;
     fromClock = histories.fromClock();
-    this.unfinishedRepairs = unfinishedRepairs;
+    unfinishedRepairs = unfinished.repairs;
+    unfinishedSince = unfinished.sinceMicros;
     unsettled = new SpillMap(scratch, scratch.tableBytes());
     mayBeUnsettled =
         new BloomFilter(
@@ -88,10 +93,16 @@ final class Exemptions {
     }
   }
 
-  /** A call that waits runs as a repair has corrected it, maybe before its parent has switched. */
-  boolean mayBeAheadOfParent(Action call, Call sent) {
+  /**
+   * A call that waits runs as a repair has corrected it, maybe before its parent has switched. The
+   * correction may also take an earlier one back, and then only its time tells the call apart.
+   */
+  boolean mayBeAheadOfParent(Revised stored, Call sent) {
+    Action call = stored.action();
     return !unfinishedRepairs.isEmpty()
-        && (call.run().isCancelled() || !call.run().input().equals(sent.input()));
+        && (call.run().isCancelled()
+            || !call.run().input().equals(sent.input())
+            || (stored.revisions().isEmpty() && call.position().clock() >= unfinishedSince));
   }
 
   boolean hasExpiredParent(Action action) {

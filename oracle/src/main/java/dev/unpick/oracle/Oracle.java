@@ -336,7 +336,13 @@ public final class Oracle {
         deployed().withAllTables(),
         new Histories(stores, fromClock),
         new Histories(baseline, fromClock),
-        unfinishedRepairs,
+        new Exemptions.Unfinished(
+            unfinishedRepairs,
+            repairs.stream()
+                .filter(repair -> unfinishedRepairs.contains(repair.id()))
+                .mapToLong(RepairView::createdMicros)
+                .min()
+                .orElse(Long.MAX_VALUE)),
         windowActions,
         scratch,
         readers);

@@ -1,7 +1,6 @@
 package dev.unpick.oracle;
 
 import dev.unpick.model.Catalog;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +20,12 @@ record Survey(
       Catalog catalog,
       Histories histories,
       Histories baseline,
-      Set<Long> unfinishedRepairs,
+      Exemptions.Unfinished unfinished,
       int windowActions,
       Scratch scratch,
       Executor readers) {
     var watched = new Watched(scratch, windowActions, histories.actionsEver());
-    var exemptions = new Exemptions(catalog, histories, unfinishedRepairs, scratch);
+    var exemptions = new Exemptions(catalog, histories, unfinished, scratch);
     var erasures = new Erasures();
     Feed.onEach(
         histories.stores(),
