@@ -17,11 +17,13 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -134,7 +136,7 @@ final class SteadyRestartsTest {
     time.after(SECOND, this::killLeaders);
   }
 
-  private void repair(long seed, boolean declares) {
+  private void openShops(long seed, boolean declares) {
     var catalog = new Catalog();
     while (shops.size() < SHOPS) {
       shops.add(new Shop(declares));
@@ -148,6 +150,10 @@ final class SteadyRestartsTest {
       unpick.as("bot").set(shop.price, "a", 9L);
     }
     shops.forEach(Shop::keepSelling);
+  }
+
+  private void repair(long seed, boolean declares) {
+    openShops(seed, declares);
     restartShops();
     RepairView repair = unpick.startRevoking("bot");
     killLeaders();
@@ -184,5 +190,23 @@ final class SteadyRestartsTest {
     repair(seed, false);
 
     assertThat(restarts).isLessThanOrEqualTo(6);
+  }
+
+  /** The three restarts before it make the outage look like a fourth. */
+  @Test
+  void salesGoOnInAnOutageThatFollowsRestarts() {
+    openShops(1, false);
+    for (int shop = 0; shop < 4; shop++) {
+      shops.get(shop).goAway((shop < 3 ? 4 : 60) * SECOND);
+      if (shop == 0) {
+        unpick.startRevoking("bot");
+      }
+      time.runFor(Duration.ofSeconds(3));
+    }
+
+    time.runFor(Duration.ofSeconds(12));
+
+    assertThat(shops.getLast().refusals).as("the seal has been lifted").isZero();
+    KnownBug.stillBreaks(() -> assertThat(mostRefusals).isLessThan(3 * TRIES_PER_SECOND));
   }
 }

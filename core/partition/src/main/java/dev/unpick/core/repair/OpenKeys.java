@@ -71,6 +71,9 @@ final class OpenKeys {
   /** Those that were loaded since the last drain, perhaps only to be looked at. */
   private final List<OpenKey> loaded = new ArrayList<>();
 
+  /** Of the stored keys that live actions have waited for, those that have had their turn. */
+  private final Map<String, PartialProgress> served = new HashMap<>();
+
   private long weight;
 
   /** The last batch that indexed a draft of a key that has left memory. */
@@ -140,6 +143,7 @@ final class OpenKeys {
       key.indexed(Position.END, storedIndexedIn, staging.committedBatch());
     }
     key.storedWeight = key.weight;
+    key.partial = served.get(key.name);
     loadProgress(key);
     loaded.add(key);
     return key;
@@ -166,6 +170,7 @@ final class OpenKeys {
 
   void beginRound() {
     stored.cleared.restart();
+    served.clear();
   }
 
   private List<OpenKey> load(List<StoredDrafts.Draft> drafts) {
@@ -213,6 +218,10 @@ final class OpenKeys {
   }
 
   private void forget(OpenKey key) {
+    // Otherwise each retry of such an action would ask for another turn, and the seal never end.
+    if (key.partial != null && key.partial.hurried && key.partial.isDone(key.status)) {
+      served.put(key.name, key.partial);
+    }
     cached.remove(key);
     keys.remove(key.name);
     loseDraft(key);
