@@ -77,3 +77,19 @@ A first version counted only fields whose value had changed, and failed seeds 92
 Its reach is also too wide to see every field that only waits with another, so about one seed of `--outages` in 400 still fails it for that wait (927584172746, 927584172893).
 It cannot ask which calls the absent could cause, since its own reach is wider than the engine's and has them all.
 `SwitchGuardTest` has a story for each form. Seed 132 of `--outages` catches the planted fault `write-spoils-a-switch`.
+
+## The seeds that were left
+
+Four seeds still failed `OutagesHoldUpLittle`. We printed which rule had refused each write. The check is unchanged.
+
+| Seeds | What held the write | |
+|---|---|---|
+| 927584172746 of `--outages`; 289447120875 | It read whether a row exists. That was wrong and out of reach, but one action had written it together with a held field | The wait above. The check cannot allow it exactly, since its reach is wider than the engine's, and allowing it roughly would hide real faults |
+| 289447122198 | Three absences had ended, the longest after 4.3 s. So [the seal held](nobody-up-together.md#counting-each-absence) for 8.6 s of a real outage | The stated price of sealing amid restarts |
+| 190548549761 | **A seal that never ended** | Fixed |
+
+In the last, memory was short, so each key was stored as soon as it had had its turn, and the note of that turn was dropped with it. A refused write loaded the key, found no note, and asked for a turn. With a few such keys
+one was always waiting, and the seal ends only when none is. We had taken it for the first form, whose message is the same.
+
+`OpenKeys` now keeps the note of each key that a write has waited for, until the next round. We could have told it from how far the pass over the stored drafts had got, at no cost in memory. But that pass belongs to the
+round before until its first job, and a key that wrongly counts as served could switch to a third value.

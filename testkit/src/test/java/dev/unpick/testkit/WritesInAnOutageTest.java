@@ -44,9 +44,7 @@ final class WritesInAnOutageTest {
 
   private final TestCluster unpick =
       TestCluster.of(
-          new Catalog()
-              .add(shop(), 1)
-              .add(Service.named("supplier").tables(COSTS).build(), 1),
+          new Catalog().add(shop(), 1).add(Service.named("supplier").tables(COSTS).build(), 1),
           new Settings("test", Duration.ofDays(30), 2048, 1, () -> {}));
   private final Timeline time = unpick.cluster().timeline();
   private final Set<String> served = new HashSet<>();
