@@ -60,6 +60,30 @@ class CommandsTest extends CafeCluster {
   }
 
   @Test
+  void likeQuestionsAreExplainedOnce_andClosedTogether() {
+    ok("edit", "cafe.menu", "tart", "price=30", "--insert");
+    ok("edit", "cafe.tab", "quinn", "owed=100", "--insert");
+    String order = "{\"customer\":\"quinn\",\"item\":\"tart\"}";
+    var questions = new ArrayList<String>();
+    for (String bot : List.of("meddler-1", "meddler-2")) {
+      ok("edit", "cafe.tab", "quinn", "owed=70", "--as=" + bot);
+      ok("call", "cafe.order", order, "--as=mender");
+      Ran repair = ok("revoke", bot, "--apply", "--reason=Wrong", "--json");
+      questions.add(repair.json().at("/repair/id").asText() + ":fixed-by-hand:cafe.tab.owed");
+    }
+    String first = questions.getFirst();
+    String last = questions.getLast();
+    assertThat(ok("decision", "list").out())
+        .contains(first, last, ", likewise")
+        .containsOnlyOnce("counts twice");
+
+    assertThat(run("decision", "close", first, last, "--seen=1", "--reason=Sales").err())
+        .contains("one by one");
+    assertThat(ok("decision", "close", first, last, "--reason=Sales", "--json").json()).hasSize(2);
+    assertThat(ok("decision", "list").out()).doesNotContain(first, last);
+  }
+
+  @Test
   void aFixByHandIsListedAndUndone_andItsQuestionClosed() {
     ok("edit", "cafe.menu", "flan", "price=30", "--insert");
     ok("edit", "cafe.tab", "pat", "owed=100", "--insert");

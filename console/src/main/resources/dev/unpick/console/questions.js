@@ -107,16 +107,22 @@ export function questionCard(question, ticked, closed) {
   );
 }
 
-/** A line for each of a repair's questions, open or closed. */
-export const questionBanners = (questions) =>
-  questions.map(({ kind, text, open, closings }) => {
-    const last = closings.at(-1);
-    return open
-      ? h("p.banner.warn", {}, `${text}. `, h("a", { href: link("decisions") }, "Answer this"))
-      : last &&
-          h(
-            kind === "unseen-readers" ? "p.banner.warn" : "p.note", // Closing it traces nothing.
-            {},
-            `${text}. ${last.principal} closed this at ${moment(last.atMicros)}: ${last.reason}`,
-          );
-  });
+const closing = ({ open, closings }) => {
+  const last = closings.at(-1);
+  return open || !last ? "" : `${last.principal} closed this at ${moment(last.atMicros)}: ${last.reason}`;
+};
+
+/** A line for a repair's questions, open or closed, that differ only in their subjects. */
+export function questionBanners(questions) {
+  const shown = questions.filter((each) => each.open || closing(each));
+  const alike = Map.groupBy(shown, (each) => each.text.replace(each.subject, "") + closing(each));
+  return [...alike.values()].map(([first, ...others]) =>
+    h(
+      first.open || first.kind === "unseen-readers" ? "p.banner.warn" : "p.note", // Closing that traces nothing.
+      {},
+      `${first.text}. `,
+      others.length > 0 && `Likewise ${others.map((each) => each.subject).join(", ")}. `,
+      first.open ? h("a", { href: link("decisions") }, "Answer this") : closing(first),
+    ),
+  );
+}

@@ -47,7 +47,7 @@ export async function sourcesPage(page, { action, ...cell }) {
     {},
     h("h1", {}, "What does it rest on?"),
     !complete && h("p.lead", {}, "There is more than this. Open an action to go on from there."),
-    card("Behind it, nearest first", h("ul", {}, principals.map(principal))),
+    card("Principals, nearest first", h("ul", {}, principals.map(principal))),
     card("From what you asked about, back through what was read", tree("")),
   );
 }

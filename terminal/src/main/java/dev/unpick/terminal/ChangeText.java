@@ -34,7 +34,10 @@ public final class ChangeText {
 
   /** A draft's status is the one that it would get. */
   public static String status(Status status, @Nullable Status planned) {
-    return planned == null ? status.toString() : "would be " + planned;
+    if (planned == null) {
+      return status.toString();
+    }
+    return planned == Status.AWAITING_DECISION ? "would await a decision" : "would be " + planned;
   }
 
   /** An action's line, then at most so many of its differences. */

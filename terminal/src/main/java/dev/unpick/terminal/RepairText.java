@@ -43,7 +43,7 @@ public final class RepairText {
     parts.add(repair.turn() == null ? "" : repair.turn().text());
     parts.add(OutageText.of(summary));
     parts.add(String.join("\n", cautions(summary)));
-    repair.questions().forEach(question -> parts.add(QuestionText.question(question)));
+    parts.addAll(QuestionText.questions(repair.questions()));
     parts.removeIf(String::isEmpty);
     return String.join("\n\n", parts);
   }

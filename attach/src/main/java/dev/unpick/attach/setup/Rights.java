@@ -11,7 +11,7 @@ final class Rights {
 
   private static final String LACKING =
       """
-      select format('%I may not end the sessions of revoked roles. Run: grant pg_signal_backend to %1$I', current_user)
+      select format(E'-- %I may not end the sessions of revoked roles. Have an administrator run:\\ngrant pg_signal_backend to %1$I;', current_user)
         where not pg_has_role('pg_signal_backend', 'usage')
       union all select format('The journal belongs to %s. Connect as that role', nspowner::regrole)
         from pg_namespace where nspname = 'unpick' and not pg_has_role(nspowner, 'usage')
@@ -19,13 +19,13 @@ final class Rights {
 
   private Rights() {}
 
-  /** Each with its remedy. It changes nothing. */
+  /** Each with its remedy, as a script where that is SQL. It changes nothing. */
   static List<String> lacking(Sql sql) throws SQLException {
     var lacking = new ArrayList<>(sql.texts(LACKING));
     String role = sql.texts("select quote_ident(current_user)").getFirst();
     if (!may(sql, "set local session_replication_role = replica")) {
       lacking.add(
-          "%s may not write without firing triggers, as an undo does. Run: grant set on parameter session_replication_role to %1$s"
+          "-- %s may not write without firing triggers, as an undo does. Have an administrator run:\ngrant set on parameter session_replication_role to %1$s;"
               .formatted(role));
     }
     if (!may(sql, "set local lc_messages = 'C'")
@@ -34,7 +34,7 @@ final class Rights {
     }
     if (!may(sql, EventTriggers.before(sql) + EventTriggers.after(sql))) {
       lacking.add(
-          "%s may not make the schema unpick, or its event triggers. Have a superuser run this once:\n%s"
+          "-- %s may not make the schema unpick, or its event triggers. Have a superuser run this once:\n%s"
               .formatted(role, EventTriggers.preparation(sql).strip()));
     }
     return lacking;

@@ -25,7 +25,7 @@ final class SourcesText {
   }
 
   static String of(Sources sources) {
-    var table = new TextTable("Behind it, nearest first", "requests", "");
+    var table = new TextTable("Principals, nearest first", "requests", "ids");
     sources
         .principals()
         .forEach(

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
     name = "why",
     description =
         "Trace a value or an action back to the principals behind it or, if it was repaired, to the"
-            + " ruling.")
+            + " order that led to that.")
 public final class WhyCommand extends ConnectedCommand {
   private static final int LINES_PER_STEP = 3;
 

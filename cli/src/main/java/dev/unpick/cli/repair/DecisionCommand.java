@@ -14,7 +14,6 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Question;
-import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.Decided;
@@ -48,14 +47,14 @@ import picocli.CommandLine.Parameters;
     description = "List and settle what a repair left to a person.",
     subcommands = {
       DecisionCommand.Listing.class,
-      DecisionCommand.Show.class,
+      QuestionCommands.Show.class,
       DecisionCommand.Keep.class,
       DecisionCommand.Undo.class,
       DecisionCommand.Replace.class,
       DecisionCommand.Rerun.class,
       DecisionCommand.Run.class,
       DecisionCommand.Resolve.class,
-      DecisionCommand.Close.class,
+      QuestionCommands.Close.class,
       DecisionCommand.Reopen.class
     })
 @SuppressWarnings("NullAway.Init") // Picocli sets what is required.
@@ -98,7 +97,7 @@ public final class DecisionCommand {
       if (!groups.isEmpty() || questions.isEmpty()) {
         parts.add(DecisionText.groups(groups));
       }
-      questions.forEach(question -> parts.add(QuestionText.question(question)));
+      parts.addAll(QuestionText.questions(questions));
       var next = new ArrayList<String>();
       groups.stream().limit(1).forEach(first -> next.addAll(examples(first)));
       questions.stream().limit(1).forEach(first -> next.add(toShow(first)));
@@ -143,80 +142,6 @@ public final class DecisionCommand {
 
   static String toShow(Question question) {
     return "unpick decision show " + Words.quoted(question.id());
-  }
-
-  abstract static class OneQuestion extends ConnectedCommand {
-    @Parameters(paramLabel = "QUESTION", description = "Its id, from `decision list`.")
-    String id;
-  }
-
-  @Command(
-      name = "show",
-      description = "Show a repair's question and its list, the likely items first.")
-  static final class Show extends OneQuestion {
-    @Mixin private PageOptions page = new PageOptions();
-
-    record Shown(Question question, List<QuestionItem> items, @Nullable String next) {}
-
-    @Override
-    protected Object run(Terminal terminal, Connection connection) {
-      var key = Question.Key.parse(id);
-      Question question = key.among(connection.repair(key.repair()).questions());
-      terminal.say(QuestionText.question(question) + "\n");
-      Page<QuestionItem> shown =
-          question.count() == 0
-              ? new Page<>(List.of(), null)
-              : page.show(
-                  terminal,
-                  paging -> connection.listings().questionItems(id, paging),
-                  QuestionText::item);
-      var next = new ArrayList<String>();
-      if (shown.items().stream().anyMatch(item -> item.label() != null && !item.undone())) {
-        next.add(
-            "unpick decision undo ACTION... --question " + Words.quoted(id) + " --reason TEXT");
-      }
-      next.add(
-          "unpick decision close %s --seen %d%s --reason TEXT"
-              .formatted(
-                  Words.quoted(id),
-                  question.count(),
-                  question.kind() == Question.Kind.UNSEEN_READERS ? " --accept-untraced" : ""));
-      if (question.open()) {
-        terminal.say("\n" + ChangeText.block("Next", next));
-      }
-      return new Shown(question, shown.items(), shown.next());
-    }
-  }
-
-  @Command(
-      name = "close",
-      description = "Close a repair's question, once you have dealt with its list.")
-  static final class Close extends OneQuestion {
-    @Option(
-        names = "--accept-untraced",
-        description =
-            "For unseen-readers: accepts that other work which read the values may stay wrong.")
-    private boolean acceptsUntraced;
-
-    @Option(
-        names = "--seen",
-        paramLabel = "COUNT",
-        description = "From `decision show`: refuses if the list has grown since.")
-    private @Nullable Long seen;
-
-    @Mixin private ReasonOption reason = new ReasonOption();
-
-    @Override
-    protected Object run(Terminal terminal, Connection connection) {
-      if (Question.Key.parse(id).kind() == Question.Kind.UNSEEN_READERS && !acceptsUntraced) {
-        throw new CommandFailure(
-            "Closing this traces nothing, and work that read those values may still be wrong. Add"
-                + " --accept-untraced to accept that");
-      }
-      RepairView repair = connection.inspector().closeQuestion(id, seen, reason.text());
-      terminal.say("Question " + id + " is closed.");
-      return Question.Key.parse(id).among(repair.questions());
-    }
   }
 
   abstract static class Deciding extends ConnectedCommand {

@@ -34,9 +34,7 @@ class HostedTest extends OnPostgres {
         Sql sql = Sessions.prepare(own);
         List<String> lacking = Survey.of(sql, List.of(), List.of()).obstacles();
         assertThat(lacking).hasSize(3);
-        for (String obstacle : lacking) {
-          superuser.script(obstacle.replaceFirst("^.*(Run|once):", ""));
-        }
+        superuser.script(String.join("\n", lacking));
         assertThat(Survey.of(sql, List.of(), List.of()).obstacles()).isEmpty();
       }
     }

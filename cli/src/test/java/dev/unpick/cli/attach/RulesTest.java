@@ -13,6 +13,7 @@ import dev.unpick.model.attach.Sync;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.Diff;
+import dev.unpick.model.view.Sources;
 import dev.unpick.model.view.Why;
 import dev.unpick.terminal.RepairText;
 import java.time.Instant;
@@ -193,6 +194,45 @@ class RulesTest extends WithRules {
             + " where id = 'a'");
     shop.revoke("bot");
     assertThat(total("a")).isEqualTo("300");
+  }
+
+  @Test
+  void anAddThatItsRuleExplainsIsNoFixByHand_butAnyOtherMayBe() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    run("web", order("a", "tea") + order("b", "tea"));
+    for (String id : List.of("a", "b")) {
+      run(
+          "web",
+          """
+          insert into lines values ('%1$s', 1, 'jam', 1, 50);
+          update orders set total = total + 50 where id = '%1$s'
+          """
+              .formatted(id));
+    }
+    run("clerk", "update orders set total = total - 200 where id = 'b'");
+    shop.revoke("bot");
+
+    assertThat(List.of(total("a"), total("b"))).containsExactly("150", "-50");
+    assertThat(groups()).isEqualTo(Map.of("+explained", 3L, "+unexplained:shop.orders.total", 1L));
+    assertThat(listed("orders.total")).singleElement().asString().contains("-200");
+    assertThat(shop.asked("wrong-row"))
+        .allSatisfy(it -> assertThat(it.reads()).doesNotHaveDuplicates());
+  }
+
+  @Test
+  void theSourcesOfAValueAreTransactions_withoutBaselinesOrTheAdaptersRecords() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    orderAndBill("a", "tea");
+    shop.settle();
+
+    Sources sources = shop.inspect().sources(new CellName("shop", "bills", "a", "pence"));
+
+    assertThat(sources.principals())
+        .extracting(Sources.Principal::name)
+        .containsExactly("biller", "web", "bot");
+    assertThat(sources.steps()).extracting(Sources.Step::input).containsOnlyNulls();
   }
 
   @Test

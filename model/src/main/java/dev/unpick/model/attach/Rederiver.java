@@ -39,6 +39,9 @@ final class Rederiver implements Evaluation.Rows {
   /** The right values that the transaction has written over, where it found others. */
   final Map<Cell, Evaluation.Result> replaced = new HashMap<>();
 
+  /** The cells that the transaction has added to. */
+  final Set<Cell> added = new HashSet<>();
+
   @Nullable Trouble unexplained;
   @Nullable Trouble unsent;
 
@@ -97,8 +100,11 @@ final class Rederiver implements Evaluation.Rows {
       // Unpick has only the digest of a long value, so it cannot copy that.
       if (isRight || !CellChange.isDigest(right.text())) {
         explained.add(cell);
-        if (!isRight) {
+        // An add that a rule explains ends as the rule's result, so it is never a fix by hand.
+        if (!isRight || added.contains(cell)) {
           slot.set(right.text());
+        }
+        if (!isRight) {
           put(rule, derivation, right);
         }
         return;

@@ -423,7 +423,7 @@ final class Deciding {
     return new Refusal(
         Problem.CONFLICT,
         (order.plan() == null
-                ? "More than one repair has asked about these"
+                ? "These were not all asked at the same time"
                 : "What a plan asks can change while it is read")
             + ", so keep must say what you saw. This order decided nothing. List the decisions,"
             + " and pass back their seen (--seen on the command line)");

@@ -4,6 +4,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Refusal;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.view.ActionLabel;
 import dev.unpick.model.view.Sources;
 import java.util.ArrayDeque;
@@ -78,11 +79,14 @@ final class SourceSearch {
   }
 
   private void take(Open asked, Query.Writer writer) {
+    ActionLabel action = writer.action();
+    if (!steps.isEmpty() && Attached.PRINCIPAL.equals(action.principal())) {
+      return; // A baseline only says what a database held before anybody wrote there.
+    }
     if (steps.size() == MOST_STEPS) {
       complete = false;
       return;
     }
-    ActionLabel action = writer.action();
     steps.add(
         new Sources.Step(asked.feeds, asked.lead.link(), action, writer.input(), writer.wrote()));
     if (followed.add(action.id())) {

@@ -312,7 +312,7 @@ final class OpenDecisions {
         evidence.words.label(touch.action()),
         touch.revision().relapses() ? detailOfRelapse(touch) : doubt(touch).detail(),
         objection != null && doubt(touch).cause().isAside()
-            ? objection.wrong()
+            ? objection.wrong().stream().distinct().toList()
             : new Misreadings(evidence).between(seenBy(touch, saw), now.reads()),
         saw.isCancelled() ? List.of() : comparison.members(saw.input(), now.input()),
         now.input().isEmpty() ? null : evidence.parse(now.input()),

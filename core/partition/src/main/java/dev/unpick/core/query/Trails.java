@@ -143,7 +143,7 @@ final class Trails {
       add(shown, "Its caller " + fate + ".", null);
       return new Query.Clue(call.source(), call.parent(), null, 0, call.name());
     }
-    add(shown, "The ruling covers it.", null);
+    add(shown, "It falls under that order.", null);
     return null;
   }
 

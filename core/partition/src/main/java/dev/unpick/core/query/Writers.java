@@ -23,7 +23,7 @@ import java.util.function.BinaryOperator;
 final class Writers {
   private static final int MOST_LEADS = 200;
 
-  /** A longer input is left out. The action's own record has it. */
+  /** A longer input is left out, as is an adapter's. The action's own record has it. */
   private static final int MOST_INPUT_CHARS = 4096;
 
   private final Evidence evidence;
@@ -72,7 +72,10 @@ final class Writers {
     evidence.budget.spendOnChars(run.outputChars() + run.loadedChars());
     List<Query.Lead> leads = leads(action.action(), run.reads());
     complete &= leads.size() <= MOST_LEADS;
-    boolean shown = !run.input().isEmpty() && run.input().length() <= MOST_INPUT_CHARS;
+    boolean shown =
+        !action.action().isReported()
+            && !run.input().isEmpty()
+            && run.input().length() <= MOST_INPUT_CHARS;
     found.add(
         new Query.Writer(
             evidence.words.label(action.action()),
