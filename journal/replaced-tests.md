@@ -518,3 +518,9 @@ The run must still end with every effect settled or with a person.
 Seed 289447122619. A revocation withdrew a call that was waiting. A reinstatement restored it, and it ran, as [a waiting call whose amendment is final](../docs/internals/architecture.md#invariants) must, before its parent had switched. An overtaker then ended, and the oracle judged that moment.
 It allowed for a call that is ahead of its parent, but knew one only by an input other than the one first sent. `verify` would have raised the same false alarm. Beside an unfinished repair, it now also takes as recorded a call that has no revision and ran after that repair was ordered.
 Nothing is left out once all repairs are done. `RestoredCallTest` has the case, and one that ran earlier and is still found wrong.
+
+`RepairVerifierTest.norIsOneThatLostThePlansDiscarding` expected a discarded plan to be shown as `done`, which was the bug. It now expects `discarded`, with the same value and verdict. `verify`'s allowance for such plans is deleted.
+
+## A lost undo's rows
+
+`LifecycleTest.aBlockThatARestoreHasLostIsListedWithItsUndos_andEndsWithThatQuestion` expected the list to name the row `items 1`. Such notes [no longer name keys](erasure.md), since an erasure could not hide them. It now expects the undo and its table.
