@@ -12,6 +12,7 @@ import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
 import dev.unpick.postgres.Sql;
+import dev.unpick.model.api.Question;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -188,6 +189,7 @@ final class Firm implements AutoCloseable {
           List<DecisionGroup> groups = site.inspect().decisionGroups(DecisionFilter.OPEN);
           figures.put("groups", groups.size());
           figures.put("decisions", groups.stream().mapToLong(DecisionGroup::count).sum());
+          figures.put("decisions_by_group", groups.stream().map(it -> it.id() + "=" + it.count()).toList());
           figures.put("keeps_s", keepAll(groups));
           figures.put("repair_s", secondsSince(start));
         });
@@ -281,9 +283,9 @@ final class Firm implements AutoCloseable {
 
   /** The operator accepts that other readers are not traced, and has the repair signed. */
   void verify() throws Exception {
-    site.inspect()
-        .questions()
-        .forEach(it -> site.inspect().closeQuestion(it.id(), null, "A benchmark"));
+    List<Question> questions = site.inspect().questions();
+    figures.put("questions", questions.stream().map(it -> it.id() + "=" + it.count()).toList());
+    questions.forEach(it -> site.inspect().closeQuestion(it.id(), null, "A benchmark"));
     long start = System.nanoTime();
     ProcessBuilder command =
         site.command(
