@@ -46,7 +46,8 @@ class LifecycleTest extends OnPostgres {
 
     assertThatThrownBy(() -> shop.as("clerk", BAD_PRICE)).hasMessageContaining("is revoked");
     Question loss = shop.unpick.questions().getFirst();
-    assertThat(Json.write(shop.unpick.listed(loss))).contains("refuses clerk", "that is not on record, in items");
+    assertThat(Json.write(shop.unpick.listed(loss)))
+        .contains("refuses clerk", "that is not on record, in items");
     shop.unpick.close(loss);
     shop.settle();
 

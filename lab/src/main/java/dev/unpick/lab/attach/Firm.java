@@ -6,13 +6,13 @@ import dev.unpick.client.UnpickClient;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.JarsEntry;
 import dev.unpick.lab.postgres.Programs;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
 import dev.unpick.postgres.Sql;
-import dev.unpick.model.api.Question;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -189,7 +189,8 @@ final class Firm implements AutoCloseable {
           List<DecisionGroup> groups = site.inspect().decisionGroups(DecisionFilter.OPEN);
           figures.put("groups", groups.size());
           figures.put("decisions", groups.stream().mapToLong(DecisionGroup::count).sum());
-          figures.put("decisions_by_group", groups.stream().map(it -> it.id() + "=" + it.count()).toList());
+          figures.put(
+              "decisions_by_group", groups.stream().map(it -> it.id() + "=" + it.count()).toList());
           figures.put("keeps_s", keepAll(groups));
           figures.put("repair_s", secondsSince(start));
         });
