@@ -21,12 +21,12 @@ final class SimulationTest {
   @Test
   void whatAbsentServicesCannotReachIsPublishedWithoutThem() {
     Campaign.Result result =
-        new Campaign(15, 12, 1)
+        new Campaign(15, 24, 1)
             .onlyOutages()
             .run(Runtime.getRuntime().availableProcessors(), _ -> {});
 
     assertThat(result.failed()).isEmpty();
-    assertThat(result.covered().publishedInOutages()).isGreaterThan(20);
+    assertThat(result.covered().publishedInOutages()).isGreaterThan(40);
   }
 
   /** In this seed a call that was too deep moves to a lesser depth. */
