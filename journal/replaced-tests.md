@@ -525,3 +525,11 @@ Nothing is left out once all repairs are done. `RestoredCallTest` has the case, 
 ## A lost undo's rows
 
 `LifecycleTest.aBlockThatARestoreHasLostIsListedWithItsUndos_andEndsWithThatQuestion` expected the list to name the row `items 1`. Such notes [no longer name keys](erasure.md), since an erasure could not hide them. It now expects the undo and its table.
+
+## A step that was begun before an erasure, and never left
+
+Seed 289447122750 failed `ErasedStaysErased`, and the check was wrong. A void's first attempt committed just as its leader was lost, so it never left. The key was then erased, and the next leader looked the void up.
+No leader can tell that from an attempt that has left, and the manual says that a step which may have left is finished. The check had counted only the attempts that did leave.
+
+It now also hears each attempt that commits without leaving, and judges it as of its commit. So one that is begun after an erasure fails the check even if it never leaves, which it did not before.
+With the outbox's rule for erased keys taken out, it failed 2 of 20 fresh seeds of `--erasures`.

@@ -1,6 +1,7 @@
 package dev.unpick.testkit;
 
 import dev.unpick.core.Machine;
+import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.coordinator.OrdersAfterCut;
 import dev.unpick.core.loss.LastRestore;
@@ -175,9 +176,22 @@ public final class Group {
    */
   public void stop(int surviving) {
     if (leader != null) {
-      proposals().stream().limit(surviving).forEach(this::commit);
+      commitUnannounced(leader, surviving);
       leader.end();
       leader = null;
+    }
+  }
+
+  /** Their leader never hears of it, so their outputs stay with it. */
+  private void commitUnannounced(Leader old, int batches) {
+    for (Ready ready :
+        old.uncommitted().stream().filter(it -> it.batch() != null).limit(batches).toList()) {
+      commit(Objects.requireNonNull(ready.batch()));
+      for (Output output : ready.outputs()) {
+        if (output instanceof Output.Dispatch dispatch) {
+          cluster.strand(dispatch.attempt());
+        }
+      }
     }
   }
 
@@ -290,7 +304,7 @@ public final class Group {
     }
     store = new MemoryStore();
     log.forEach(store::apply);
-    proposals().stream().limit(surviving).forEach(this::commit);
+    commitUnannounced(old, surviving);
     old.depose();
     deposed.add(old);
     leader = null;

@@ -58,6 +58,7 @@ public final class MemoryCluster {
   private final FakeReceivers receivers = new FakeReceivers(this);
   private Receiver receiver = receivers;
   private Consumer<Attempt> dispatchListener = _ -> {};
+  private Consumer<Attempt> strandListener = _ -> {};
   private long lastActivity;
 
   private MemoryCluster(Catalog catalog, Settings settings) {
@@ -156,6 +157,15 @@ public final class MemoryCluster {
   /** Hears each attempt at an effect as it leaves its partition. */
   public void onDispatch(Consumer<Attempt> listener) {
     dispatchListener = listener;
+  }
+
+  /** Hears each attempt that commits after its leader has gone, and so never leaves. */
+  public void onStranded(Consumer<Attempt> listener) {
+    strandListener = listener;
+  }
+
+  void strand(Attempt attempt) {
+    strandListener.accept(attempt);
   }
 
   /** Its questions run the cluster until they are answered. */

@@ -99,8 +99,8 @@ final class ErasedStaysErased implements Checker {
                 everErased.getOrDefault(new Key(id.partition(), action.key()), Position.START));
   }
 
-  /** Only what had left before may be repeated, and a live action's own request be made. */
-  void dispatched(Attempt attempt) {
+  /** Only what may have left before may be repeated, and a live action's own request be made. */
+  void begun(Attempt attempt) {
     ActionId id = attempt.effect().action();
     Action action = actions.get(id);
     if (attempted.add(attempt.key())

@@ -212,8 +212,9 @@ final class Simulation {
     cluster.onDispatch(
         attempt -> {
           waits.dispatched(attempt);
-          erased.dispatched(attempt);
+          erased.begun(attempt);
         });
+    cluster.onStranded(erased::begun);
     cluster.network().setTap(this::sent);
   }
 
