@@ -124,4 +124,6 @@ In the study, fetching records on demand made a tenth of the night take 159 s, a
 ## The disk's forecast
 
 A trend of free space would have needed a day of samples after each start, since slices go once a day, and would take a refill or another program's files for growth. `DiskForecast` goes by the dates of the history files instead. It misses growth of rows.
-While adding it we found that a repair which needs approval stopped all expiry without counting as overdue. It now counts.
+At first it also missed logs and snapshots, and said "four days" [two minutes before three disks were full](peak-season-by-node.md). With 250 replicas on 8 GB, their logs' files of 8 MiB alone can take half of the disk.
+Subtracting each log's ceiling would have alarmed for idle partitions that never reach it. So each log grows towards its ceiling at its own rate (`LogGrowth`), and the reserve at which writes are refused counts as full. That run was not repeated.
+While adding the forecast we found that a repair which needs approval stopped all expiry without counting as overdue. It now counts.

@@ -7,12 +7,13 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When history will have filled a disk, if it goes on growing as in the last day. It goes by the
- * files' own dates, so it needs no memory, and a refill or another program's files do not look like
+ * When history and logs will have filled a disk, if they go on growing. History goes by its files'
+ * own dates, so it needs no memory, and a refill or another program's files do not look like
  * growth. Rows are taken to stay as they are.
  */
 final class DiskForecast {
   private static final long DAY = TimeUnit.DAYS.toMicros(1);
+  private static final long DAY_SECONDS = TimeUnit.DAYS.toSeconds(1);
 
   /** Less history than this says too little about a day's. */
   private static final long SHORTEST_BASIS = TimeUnit.HOURS.toMicros(1);
@@ -31,28 +32,61 @@ final class DiskForecast {
    * Null if the disk lasts for a year, or nothing can be said yet.
    *
    * @param files of all the node's replicas
+   * @param freeBytes until writes are refused
    */
   static @Nullable Long secondsUntilFull(
-      List<Part> files, long freeBytes, Duration retention, long nowMicros) {
+      List<Part> files,
+      List<LogGrowth.Outlook> logs,
+      long freeBytes,
+      Duration retention,
+      long nowMicros) {
+    double[] history = growthByDay(files, retention, nowMicros);
+    double before = 0;
+    for (int day = 0; day < DAYS_AHEAD; day++) {
+      long low = day * DAY_SECONDS;
+      long high = low + DAY_SECONDS;
+      if (before + history[day] + logsAfter(logs, high) > freeBytes) {
+        while (high - low > 1) {
+          long middle = (low + high) / 2;
+          double today = history[day] * (middle % DAY_SECONDS) / DAY_SECONDS;
+          if (before + today + logsAfter(logs, middle) > freeBytes) {
+            high = middle;
+          } else {
+            low = middle;
+          }
+        }
+        return low;
+      }
+      before += history[day];
+    }
+    return null;
+  }
+
+  private static double logsAfter(List<LogGrowth.Outlook> logs, long seconds) {
+    double bytes = 0;
+    for (LogGrowth.Outlook log : logs) {
+      bytes += log.after((double) seconds);
+    }
+    return bytes;
+  }
+
+  /** Each day brings as much as the last, less what is due to expire. */
+  private static double[] growthByDay(List<Part> files, Duration retention, long nowMicros) {
+    var growth = new double[DAYS_AHEAD];
     long oldest = files.stream().mapToLong(Part::firstClock).min().orElse(nowMicros);
     long basis = Math.min(DAY, nowMicros - oldest);
     if (basis < SHORTEST_BASIS) {
-      return null;
+      return growth;
     }
     double daily = CLOSED_SHARE * bytesByDay(files, nowMicros - DAY, 1)[0] * DAY / basis;
     long kept = TimeUnit.MICROSECONDS.convert(retention) + LINGER;
     long slice = Math.max(DAY, kept / 30);
     boolean heldBack = nowMicros - oldest > kept + slice;
     double[] expiring = bytesByDay(heldBack ? List.of() : files, nowMicros - kept, DAYS_AHEAD);
-    double room = freeBytes;
     for (int day = 0; day < DAYS_AHEAD && (heldBack || day * DAY < kept); day++) {
-      double growth = daily - expiring[day];
-      if (growth > room) {
-        return TimeUnit.MICROSECONDS.toSeconds((long) ((day + room / growth) * DAY));
-      }
-      room -= growth;
+      growth[day] = daily - expiring[day];
     }
-    return null;
+    return growth;
   }
 
   /** A file's bytes are spread evenly over its span. */

@@ -33,11 +33,15 @@ final class DiskSpace {
     return new NodeReport.Disk(totalBytes, freeBytes, shortage != null, reclaiming);
   }
 
+  static long reserveOf(long totalBytes) {
+    return Math.min(MAX_RESERVE_BYTES, totalBytes / 20);
+  }
+
   void measure() {
     try {
       totalBytes = disk.getTotalSpace();
       freeBytes = disk.getUsableSpace();
-      long reserve = Math.min(MAX_RESERVE_BYTES, totalBytes / 20);
+      long reserve = reserveOf(totalBytes);
       boolean full = freeBytes < reserve;
       if (full && shortage == null) {
         LOG.warn("The data disk is nearly full. Writes are refused until there is room");

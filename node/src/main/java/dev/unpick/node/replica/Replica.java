@@ -108,6 +108,11 @@ final class Replica implements LocalReplica, Whereabouts {
     return current == null ? List.of() : current.historyFiles();
   }
 
+  LogGrowth.Outlook logOutlook() {
+    RunningReplica current = running;
+    return current == null ? LogGrowth.Outlook.NONE : current.growth().outlook(System.nanoTime());
+  }
+
   ReplicaStatus status() {
     RunningReplica current = running;
     if (stopping || current == null) {
@@ -182,7 +187,7 @@ final class Replica implements LocalReplica, Whereabouts {
             log.members(),
             ordered || log.changingMembers(),
             current.storeBytes(),
-            current.appliedBytes()));
+            current.growth().appliedBytes()));
   }
 
   Optional<LedGroup> led() {
@@ -227,6 +232,7 @@ final class Replica implements LocalReplica, Whereabouts {
     RunningReplica current = running;
     if (current != null) {
       current.scrubber().look(share, current.log());
+      current.growth().measure();
     }
   }
 

@@ -1,18 +1,25 @@
 package dev.unpick.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.unpick.storage.history.Part;
 import dev.unpick.storage.history.Slice;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class DiskForecastTest {
   private static final long HOUR = TimeUnit.HOURS.toMicros(1);
+  private static final long MIB = 1 << 20;
   private static final long NOW = 500_000 * HOUR;
 
   /** An hour's history takes 100 bytes, and 75 once it is closed. So a day's takes 1,800. */
@@ -29,9 +36,40 @@ final class DiskForecastTest {
   })
   void saysInHowManyDaysItIsFull(String story, int hours, long free, long lately, Long days) {
     Long seconds =
-        DiskForecast.secondsUntilFull(history(hours, lately), free, Duration.ofDays(30), NOW);
+        DiskForecast.secondsUntilFull(
+            history(hours, lately), List.of(), free, Duration.ofDays(30), NOW);
 
     assertThat(seconds == null ? null : Math.round(seconds / 86_400.0)).as(story).isEqualTo(days);
+  }
+
+  /** Each of 250 replicas has 8 MiB of log, and may reach 28. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "busy logs fill it long before history does, 1, 1000, 240",
+    "quiet ones take longer,                     0.001, 1000, 240000",
+    "they stop growing in time,                  1, 5001, ",
+  })
+  void logsCountUpToTheirCeilings(
+      String story, double mibPerMinute, long freeMib, Long seconds, @TempDir Path folder)
+      throws IOException {
+    try (var file = new RandomAccessFile(folder.resolve("segment").toFile(), "rw")) {
+      file.setLength(8 * MIB);
+    }
+    var growth = new LogGrowth(folder, 4 * MIB, 0);
+    long applied = Math.round(mibPerMinute * MIB * 1000);
+    growth.applied(applied, applied);
+    growth.measure();
+    var logs = Collections.nCopies(250, growth.outlook(TimeUnit.MINUTES.toNanos(1000)));
+
+    Long found =
+        DiskForecast.secondsUntilFull(
+            history(6, 100), logs, freeMib * MIB, Duration.ofDays(30), NOW);
+
+    if (seconds == null) {
+      assertThat(found).as(story).isNull();
+    } else {
+      assertThat(found).as(story).isCloseTo(seconds, withinPercentage(1));
+    }
   }
 
   private static List<Part> history(int hours, long lately) {
