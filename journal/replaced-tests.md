@@ -533,3 +533,8 @@ No leader can tell that from an attempt that has left, and the manual says that 
 
 It now also hears each attempt that commits without leaving, and judges it as of its commit. So one that is begun after an erasure fails the check even if it never leaves, which it did not before.
 With the outbox's rule for erased keys taken out, it failed 2 of 20 fresh seeds of `--erasures`.
+
+## The records that a late start reads
+
+`LateStartTest.itReadsNoMoreRecordsBehindALongerHistory` demanded equal counts behind 100 and 1,000 older actions. A binary search now finds each partition's end in the earlier copy, and its count depends on the bits of a clock value (70 and 73).
+The test allows a difference of 16, so one read for every 50 older actions fails it.

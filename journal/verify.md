@@ -20,13 +20,18 @@ The orders need no such trust. So the replay starts at the earliest time that th
 | A revision before the start, or one that has gone | All of those must be equal in the two cuts |
 | An action that is exempt, since its caller or a read of its own lies before the start | The start moves back to the earliest of those. A fixed margin of a receipt's lifetime would always have cost that day, and missed a call that had waited longer |
 | An old action about which the revoked principal had decided | Its orders count too, and so do those of every repair since the earlier cut |
+| A write from before the start that the earlier copy lacks, and that the repair has lost | The start is no later than the first action that this copy lacks |
 | A new serial number that an old action has | A repair that draws one is replayed whole |
 | A database's transaction whose own clock was far ahead, or a change after a loss | Such a cluster is replayed whole. These two have no test |
 
 A late replay never says `wrong`. If it finds anything, all is replayed, so it adds no false alarm. What it does not check is the past: an error that an earlier repair left in both cuts. The report says so, and `--all-history` checks it.
-With three of those rules taken out, five of the tests failed. Behind 100 and 1,000 older actions it reads the same number of records, where the whole replay reads over 2,000 behind the second.
+With three of those rules taken out, five of the tests failed. Behind 100 and 1,000 older actions it reads 70 and 73 records, where the whole replay reads over 2,000 behind the second.
 
 For one run of 200 seeds the simulator also gave each verification some earlier copies. 199 of them started late, and none of those needed the second replay.
+
+**A second person then tried to make it sign a wrong result,** and found one way by reading. It took the earlier copy to have every action from a second before its time, which a partition whose clock is behind breaks. The rule above replaces that margin.
+After that, faults were planted in 633 repairs of 150 seeds that started late: a repair that did nothing, anywhere or in one partition; a revision that was dropped, or given its old run; a row that was deleted, or put back.
+The whole replay called 3,113 of those copies wrong, and so did the late one, each time. In 19 repairs the late one said `verified` where the whole one said `incomplete`, since older actions were in doubt (five were looked at).
 
 On real nodes it first never started late. A revocation notes each partition's clock value, to cover what slips in behind it, and an idle partition's is old. What counts is the first action after that value.
 

@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * repair. The rows at that point come from a copy that the repair has not touched.
  */
 final class LateStart {
-  /** A copy lacks what had yet to commit. A start among that would only cost a second replay. */
-  private static final long IN_FLIGHT_MICROS = 1_000_000;
-
   private LateStart() {}
 
   /** Whether an earlier copy is worth fetching: it would save half of the time in history. */
@@ -70,7 +67,7 @@ final class LateStart {
     }
     long reach =
         Math.min(
-            microsOf(earlier) - IN_FLIGHT_MICROS,
+            firstLacking(copy, earlier),
             Reach.of(
                 copy,
                 it -> it.id() == repair || (ClusterCopy.hasBegun(it) && !over.contains(it.id()))));
@@ -81,6 +78,33 @@ final class LateStart {
                 .allMatch(at -> changesOnlyFrom(reach, copy, earlier, at));
     long start = isSound ? oracle.startToJudgeFrom(reach) : 0;
     return start > copy.firstClock() ? OptionalLong.of(start) : OptionalLong.empty();
+  }
+
+  /**
+   * The earlier copy has every action before this clock value. Its time alone does not show that.
+   */
+  private static long firstLacking(ClusterCopy copy, ClusterCopy earlier) {
+    long first = microsOf(earlier);
+    for (int at = 0; at < copy.partitions().size(); at++) {
+      long last = at < earlier.partitions().size() ? lastClock(earlier.partitions().get(at)) : 0;
+      for (Action next : new Archive(copy.partitions().get(at)).actions(last, 1)) {
+        first = Math.min(first, next.position().clock());
+      }
+    }
+    return first;
+  }
+
+  private static long lastClock(Store store) {
+    long low = 0;
+    for (long high = Long.MAX_VALUE / 2; low < high; ) {
+      long middle = (low + high) / 2;
+      if (store.records(middle, 1).isEmpty()) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.unpick.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
@@ -76,7 +77,8 @@ final class LateStartTest {
 
   @Test
   void itReadsNoMoreRecordsBehindALongerHistory() {
-    assertThat(recordsRead(1000, false)).isEqualTo(recordsRead(100, false));
+    // A binary search finds where each of the two partitions ends in the earlier copy.
+    assertThat(recordsRead(1000, false)).isCloseTo(recordsRead(100, false), within(16L));
     assertThat(recordsRead(1000, true)).isGreaterThan(2000);
   }
 
@@ -140,6 +142,22 @@ final class LateStartTest {
         List.of(shop.copyWith(shop.price, "salt", 6), shop.copyWith(shop.owed, "eve", 6))) {
       assertThat(verify(spoiled, repair, before).result()).isEqualTo(Result.WRONG);
     }
+  }
+
+  /** The clock of a partition may be behind those by which the earlier copy was cut. */
+  @Test
+  void soIsALostWriteThatTheEarlierCopyLacks_thoughItsTimeIsBeforeTheOrders() {
+    anHourLater(unpick);
+    List<Store> stores = Shop.storesOf(unpick);
+    shop.ann.set(shop.price, "salt", 6L);
+    since = anHourLater(unpick);
+    var before = new ClusterCopy(anHourLater(unpick), unpick.cluster().catalog(), stores);
+    shop.damage();
+    RepairView repair = revoke();
+
+    assertThat(verify(shop.copyWith(shop.price, "salt", 5), repair, before).result())
+        .isEqualTo(Result.WRONG);
+    assertThat(verify(shop.copy(), repair, before).historyFrom()).isNotNull();
   }
 
   private static Revised firstRevised(Store store) {

@@ -73,6 +73,7 @@ final class LogGrowth {
     }
     double betweenSnapshots = (double) snapshotBytes * appliedBytes() / countedBytes.sum();
     long most = (long) (SNAPSHOTS_WORTH * betweenSnapshots) + WHOLE_FILES_BYTES;
-    return new Outlook(Math.max(0, most - storedBytes), (double) appliedBytes() * 1e9 / (double) nanos);
+    return new Outlook(
+        Math.max(0, most - storedBytes), (double) appliedBytes() * 1e9 / (double) nanos);
   }
 }
