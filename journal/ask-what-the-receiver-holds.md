@@ -72,3 +72,19 @@ See [its own entry](recalling-handovers.md).
 Seed 203766558661626 had ended with a correction that was "waiting to see whether an open decision concerns it". The run took the cluster to be at rest when its backlogs were empty, and those count only effects that are in a lane or delayed. So it could stop the nodes during a review.
 It now waits until each pending effect waits for a person, and fails if that takes three minutes. That shows how the failure could arise. It does not prove that the review was not stuck that time, since a seed does not fix the timing of real nodes.
 It also counts approvals that no restore explains, and discarded repairs. The first version of that counted the two records in which restores note their lost orders, and so failed a right run.
+
+## A total that a failure had split
+
+A check of clients' records (seed 532237) ended with 0 at a provider, where 250 was right. A payment of 1,982 had been adjusted by 1,732, and that had bounced. So the effect stood for 250, and a second entry for the share of 1,732.
+After a resume the second was asked about, the operator truly gave the total, and all of it was refunded.
+
+| Option | |
+|---|---|
+| Ask for the share | No receiver knows it |
+| Give the entry the total less the other shares | A share can then be zero or negative, and money goes both ways |
+| **The first entry takes the total, and the others end** | Chosen. It asks what any of them asked, and is listed again if it now has work. The answer is refused while one of them has a step in doubt |
+
+`RandomAdjustmentsTest` had no resumes. With them, and stories beside it, two more forms showed:
+
+- `holds` counted the whole old amount as taken back. If the adjustment then bounced, 1,000 was refunded in place of 750. Now only the difference counts, and nothing if another step back has to follow: seed 8097 of 10,000 had that with a full reversal.
+- A kind that is not adjusted has the same split after a failed reversal. Whoever listed both charges had one taken back twice, or the right one taken back. A thing whose key another of the effect's entries holds is now left to that.

@@ -24,6 +24,25 @@ record Family(OutboxStore store, Reconciler reconciler) {
     return all;
   }
 
+  /**
+   * The entries whose holdings a receiver knows only as one total with this entry's, in the
+   * family's order. Where a kind is adjusted, a failed step's entry stands for a share of it.
+   */
+  List<Entry> sharingTotalWith(Entry entry) {
+    if ((entry.linkedTo != null && !entry.isOfFailure()) || !reconciler.isAdjustable(entry)) {
+      return List.of(entry);
+    }
+    String addressee = entry.addressee();
+    return of(entry).stream()
+        .filter(
+            it ->
+                it.id.equals(entry.id)
+                    || ((it.linkedTo == null || it.isOfFailure())
+                        && (it.held != null || it.wanted != null || it.operation != null)
+                        && it.addressee().equals(addressee)))
+        .toList();
+  }
+
   /** Makes a new entry an offshoot of another. */
   void adopt(Entry origin, Entry offshoot) {
     offshoot.key = origin.key;

@@ -6,6 +6,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,12 @@ import org.jspecify.annotations.Nullable;
  * from before a loss until a person has said what its receiver holds, or a {@link Statements
  * statement} shows it. Steps are then planned from that, under keys that no other history has.
  */
-record LostHoldings(OutboxStore store, Kinds kinds, Statements statements, Reconciler reconciler) {
+record LostHoldings(
+    OutboxStore store,
+    Kinds kinds,
+    Statements statements,
+    Reconciler reconciler,
+    Supplier<Operations> operations) {
   /** Whether its next step waits to hear what its receiver holds. */
   static boolean isAsked(Entry entry) {
     return entry.doubts.isUnheard()
@@ -142,7 +148,9 @@ record LostHoldings(OutboxStore store, Kinds kinds, Statements statements, Recon
       return;
     }
     Run.Effect has = found == null ? null : found.as(entry);
-    if (entry.held != null) {
+    if (entry.held != null && has != null && !reconciler.isCorrected(entry)) {
+      replacedUnseen(entry, has, now);
+    } else if (entry.held != null) {
       boolean isCorrection =
           found != null
               && reconciler.isCorrected(entry)
@@ -153,6 +161,21 @@ record LostHoldings(OutboxStore store, Kinds kinds, Statements statements, Recon
     if (found != null && entry.held == null) {
       receive(entry, Objects.requireNonNull(has), found);
     }
+  }
+
+  /**
+   * A repair records one step back, and a later report of a failure is about that. So a lost one
+   * counts only if no other has to follow, and a lost adjustment only for its difference.
+   */
+  private void replacedUnseen(Entry entry, Run.Effect found, long now) {
+    if (!found.equals(entry.wanted)) {
+      reconciler.compensated(entry, null, "", _ -> false);
+      return;
+    }
+    if (operations.get().adjusts(entry)) {
+      entry.held = operations.get().excessOf(entry);
+    }
+    reconciler.compensatedUnseen(entry, null, now);
   }
 
   /**

@@ -115,6 +115,17 @@ final class Operations {
         && Objects.equals(currencyOf(entry, entry.held), currencyOf(entry, entry.wanted));
   }
 
+  /** The part of what an entry holds that its adjustment takes back. */
+  Run.Effect excessOf(Entry entry) {
+    Kinds.Declared declared = Objects.requireNonNull(kinds.of(entry));
+    return excessOf(declared.release(), declared.kind(), entry);
+  }
+
+  private <P extends Record> Run.Effect excessOf(Catalog release, EffectKind<P> kind, Entry entry) {
+    var reversal = (Compensation.Reversal<P>) kind.compensation();
+    return adjust(release, kind, reversal, entry, Entry.NONE).subject;
+  }
+
   private @Nullable String currencyOf(Entry entry, Run.@Nullable Effect effect) {
     Amount amount = kinds.amountOf(entry.position(), Objects.requireNonNull(effect));
     return amount == null ? null : amount.currency();

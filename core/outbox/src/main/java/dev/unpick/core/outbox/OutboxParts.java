@@ -89,7 +89,7 @@ final class OutboxParts {
     operations = new Operations(this);
     lostSteps = new LostSteps(kinds, reconciler, operations);
     questions = new Questions(this);
-    lossAnswers = new LossAnswers(store, new HoldsInput(kinds), reconciler, handovers);
+    lossAnswers = new LossAnswers(store, listings, new HoldsInput(kinds), reconciler, handovers);
   }
 
   static Register<Long> unrecordedReleases(Staging staging) {

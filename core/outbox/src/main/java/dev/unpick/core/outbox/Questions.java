@@ -264,9 +264,13 @@ final class Questions {
   }
 
   private String onRecord(Entry entry) {
-    return entry.held == null
-        ? " (none is on record, and its keys contain %s)".formatted(entry.id.token())
-        : " (the key on record is %s)".formatted(reconciler.heldKey(entry));
+    String keys =
+        entry.held == null
+            ? " (none is on record, and its keys contain %s)".formatted(entry.id.token())
+            : " (the key on record is %s)".formatted(reconciler.heldKey(entry));
+    return reconciler.family.sharingTotalWith(entry).size() == 1
+        ? keys
+        : keys + ". A failed step has split it, so this is one share. With holds, give the total";
   }
 
   List<Resolution> resolutions(Entry entry) {

@@ -59,7 +59,7 @@ final class Reconciler {
     filing = new Filing(store, listings, results, leftEffects, parts.causedEffects, this);
     family = new Family(store, this);
     corrections = new Corrections(store, this, family);
-    lostHoldings = new LostHoldings(store, kinds, parts.statements, this);
+    lostHoldings = new LostHoldings(store, kinds, parts.statements, this, () -> parts.operations);
   }
 
   /** The entry whose operation acts for this one: itself, unless it shares a correction. */

@@ -344,6 +344,9 @@ final class Resolver {
       settleLoss(carrier, ofLoss, decision, answer, now);
       return;
     }
+    if (word == HOLDS) {
+      return; // The same order has given its total for another of its family.
+    }
     word = word == LOST && lostSteps.staysInDoubt(carrier) ? SEND : word;
     for (Entry member : group) {
       if (receiver != null) {

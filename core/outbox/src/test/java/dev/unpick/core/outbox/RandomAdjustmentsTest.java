@@ -7,12 +7,17 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Run;
 import dev.unpick.sdk.EffectKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever happens to its adjustments, a provider's books come to the right amount in the end. */
 final class RandomAdjustmentsTest {
@@ -34,8 +39,51 @@ final class RandomAdjustmentsTest {
   @Test
   void throughRepairsRefusalsLostAnswersAndLateFailures() {
     for (int seed = 0; seed < SEEDS; seed++) {
-      new Story(seed).play();
+      new Story(seed, false).play();
     }
+  }
+
+  /** The provider knows only its total, whichever entry is asked. */
+  @Test
+  void andThroughResumes() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      new Story(seed, true).play();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1982, 250", "250, 250", "0, 250", "900, 250", "1982, 100", "250, 100"})
+  void aTotalAfterABouncedAdjustmentCountsOnce(long total, long right) {
+    var story = new Story(0, true);
+    story.repairTo(1982);
+    story.finish();
+    story.compensations.clear();
+    story.repairTo(250);
+    story.finish();
+    story.failOne();
+    assertThat(story.books).isEqualTo(1982);
+
+    story.resume(total);
+    if (right != 250) {
+      story.repairTo(right);
+    }
+
+    story.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {250, 600})
+  void anAdjustmentThatBouncesAfterSuchAnAnswerCountsForItsOwnAmount(long total) {
+    var story = new Story(0, true);
+    story.repairTo(250);
+    story.resume(total);
+    story.compensations.put(story.rig.outbox.views().repairOf(story.charge), total - 1000);
+    story.finish();
+
+    story.failOne();
+
+    assertThat(story.books).isNotEqualTo(250);
+    story.finish();
   }
 
   private final class Story {
@@ -50,12 +98,17 @@ final class RandomAdjustmentsTest {
     /** By repair, the compensation that the provider carried out for it. */
     private final TreeMap<Long, Long> compensations = new TreeMap<>();
 
-    Story(int seed) {
+    private final boolean resumes;
+    private String lastKey;
+
+    Story(int seed, boolean resumes) {
+      this.resumes = resumes;
       random = new Random(seed);
       trail.add("seed " + seed);
       rig.catalog = Rig.catalog(kind);
       rig.restart();
       charge = rig.delivered(Rig.effect(kind, "ann", "1000"));
+      lastKey = charge.key("rig", 0);
     }
 
     void play() {
@@ -64,10 +117,27 @@ final class RandomAdjustmentsTest {
           case 0, 1 -> repair();
           case 2 -> answerQuestions();
           case 3 -> failOne();
-          case 4 -> rig.restart();
+          case 4 -> {
+            if (resumes) {
+              resume(books);
+            } else {
+              rig.restart();
+            }
+          }
           default -> rig.soon().forEach(attempt -> receive(attempt, random.nextInt(6)));
         }
       }
+      finish();
+    }
+
+    /** Lost steps have brought the provider's books to a total. */
+    void resume(long total) {
+      trail.add("resume at " + total);
+      books = total;
+      rig.resume();
+    }
+
+    void finish() {
       for (int round = 0; round < 8; round++) {
         answerQuestions();
         rig.soon().forEach(attempt -> receive(attempt, 5));
@@ -77,7 +147,11 @@ final class RandomAdjustmentsTest {
     }
 
     private void repair() {
-      right = 100L * random.nextInt(12);
+      repairTo(100L * random.nextInt(12));
+    }
+
+    void repairTo(long amount) {
+      right = amount;
       trail.add("right " + right);
       rig.repair(charge, right == 0 ? null : Rig.effect(kind, "ann", Long.toString(right)));
     }
@@ -88,6 +162,7 @@ final class RandomAdjustmentsTest {
       long amount = Long.parseLong(Rig.text(attempt.payload()));
       trail.add(attempt.effect().name() + " " + amount + " luck " + luck);
       books += arrives ? amount : 0;
+      lastKey = isOwn && arrives ? attempt.key() : lastKey;
       lastArrived = isOwn ? arrives : lastArrived;
       if (isOwn && luck > 2 && !attempt.amends().isEmpty()) {
         compensations.put(rig.outbox.views().repairOf(charge), amount);
@@ -100,7 +175,19 @@ final class RandomAdjustmentsTest {
     }
 
     private void answerQuestions() {
-      for (EffectView question : rig.parked()) {
+      for (EffectView shown : rig.parked()) {
+        EffectView question = resumes ? rig.outbox.views().awaiting(shown.id()) : shown;
+        if (question == null) {
+          continue;
+        }
+        if (question.resolutions().contains(OutboxCommand.Resolution.HOLDS)) {
+          Map<String, Run.Effect> total =
+              books == 0 ? Map.of() : Map.of(lastKey, Rig.effect(kind, "ann", "" + books));
+          Reply reply =
+              rig.resolve(OutboxCommand.Resolution.HOLDS, question, Rig.holdings(total, null));
+          trail.add("holds %d %s %s".formatted(books, question.id().name(), reply));
+          continue;
+        }
         var word =
             question.cause() != Cause.OUTCOME_UNKNOWN
                 ? OutboxCommand.Resolution.SEND

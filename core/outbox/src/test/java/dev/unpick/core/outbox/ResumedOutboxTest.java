@@ -15,6 +15,7 @@ import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Run;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,59 @@ class ResumedOutboxTest {
     rig.answer(rig.next(), DONE);
 
     assertThat(text(rig.next().payload())).isEqualTo("5");
+  }
+
+  @Test
+  void aReversalThatFailsAfterSuchAnAnswerIsMadeAgainForWhatItWasAbout() {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "9"));
+    rig.resume();
+    rig.repair(id, null);
+    assertOnlyAsked(Cause.MAYBE_SENT);
+    String lostKey = id.key("rig", 7);
+    String holdings = Rig.holdings(Map.of(lostKey, effect(CHARGE, "ann", "5")), null);
+    rig.resolve(Resolution.HOLDS, rig.parked().getFirst(), holdings);
+    rig.answer(rig.next(), DONE);
+
+    rig.resolve(Resolution.FAILED, rig.view(id));
+    say(Resolution.SEND);
+
+    assertThat(rig.next().amends()).containsExactly(lostKey);
+  }
+
+  /** A reversal has failed, so the old charge stands beside the new one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatAnotherEntryOfAnEffectStandsForIsNotTakenBackTwice(boolean changesAgain) {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "9"));
+    rig.repair(id, effect(CHARGE, "ann", "5"));
+    rig.answer(rig.next(), DONE);
+    Attempt second = rig.next();
+    rig.answer(second, DONE);
+    rig.resolve(Resolution.FAILED, rig.view(id));
+    rig.resume();
+    if (changesAgain) {
+      rig.repair(id, null);
+    }
+    Map<String, Run.Effect> both =
+        Map.of(
+            id.key("rig", 0), effect(CHARGE, "ann", "9"), second.key(), effect(CHARGE, "ann", "5"));
+
+    var sent = new ArrayList<>(rig.soon());
+    for (int round = 0; round < 2; round++) {
+      for (EffectView asked : rig.parked()) {
+        boolean holds = asked.resolutions().contains(Resolution.HOLDS);
+        rig.resolve(
+            holds ? Resolution.HOLDS : Resolution.SEND,
+            asked,
+            holds ? Rig.holdings(both, null) : "");
+      }
+    }
+
+    sent.addAll(rig.soon());
+    assertThat(sent)
+        .flatExtracting(Attempt::amends)
+        .containsExactlyInAnyOrderElementsOf(
+            changesAgain ? both.keySet() : List.of(id.key("rig", 0)));
   }
 
   @Test
