@@ -98,4 +98,5 @@ that was shown as `done` because another repair had followed it, and a plan that
 A repair that is closed there has ended, unless the log says that it was discarded. Then it is discarded here too, unless it has had a later order, has published, or the note is from a side of a fork that was given up.
 Those go on whole. The two orders are compared by their clocks. A wrong clock only picks the other outcome, and the state that is shown is true in both.
 
-The reverse also happened: a plan that had been done in the lost time, and was discarded before any partition reported, stayed `discarded`. Its write-ahead now makes it `done`.
+The reverse also happened: a plan that had been done in the lost time, and was discarded before any partition reported, stayed `discarded`. It is now `done` if its write-ahead is in the log, or if it is closed in a partition whose log had no note of it then.
+Its decisions were dropped with the plan, so it lists none, as a lost record does.

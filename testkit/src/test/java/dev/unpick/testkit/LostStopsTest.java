@@ -1,6 +1,7 @@
 package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
@@ -114,6 +115,39 @@ final class LostStopsTest {
     unpick.cluster().partitions().forEach(Group::start);
 
     assertIs(plan, RepairView.State.DONE, "ab");
+  }
+
+  @Test
+  void alsoIfItChangesNoRevocation_andNothingIsReopenedThatIsNotOnRecord() {
+    RepairView plan = planCancelling();
+    Group.Point point = shop.coordinator.point();
+    unpick.apply(plan);
+
+    resumeUnheardFrom(point);
+    unpick.order(new Control.Stop(unpick.author(), plan.id()));
+    unpick.cluster().partitions().forEach(Group::start);
+
+    assertIs(plan, RepairView.State.DONE, "1b");
+    assertThatExceptionOfType(RefusedException.class)
+        .isThrownBy(() -> unpick.order(new Control.Reopen(unpick.author(), plan.id())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotIfBothHistoriesHaveDiscardedIt(boolean beforeTheyParted) {
+    RepairView plan = planCancelling();
+    Group.Point point = shop.coordinator.point();
+    stop(plan);
+    point = beforeTheyParted ? shop.coordinator.point() : point;
+    unpick.revoke("bot");
+
+    resumeUnheardFrom(point);
+    stop(plan);
+    unpick.cluster().partitions().forEach(Group::start);
+    unpick.advance(Duration.ofSeconds(5));
+
+    assertThat(unpick.show(plan).state()).isEqualTo(RepairView.State.DISCARDED);
+    assertBothHold("ab");
   }
 
   @Test

@@ -32,6 +32,7 @@ final class LostOrders {
   private final RepairStore repairStore;
   private final Report report;
   private final Lineage.Footing footing;
+  private final LostRevocations.Reading log;
   private final long now;
   private final List<Long> noted = new ArrayList<>();
   private final List<RevocationLog.Discard> discards = new ArrayList<>();
@@ -40,19 +41,24 @@ final class LostOrders {
   /** Withheld here, and approved or taken back in the lost history. */
   private final Set<Repair> letGo = new LinkedHashSet<>();
 
-  LostOrders(RepairStore repairStore, Report report, Lineage.Footing footing, long now) {
+  LostOrders(
+      RepairStore repairStore,
+      Report report,
+      Lineage.Footing footing,
+      LostRevocations.Reading log,
+      long now) {
     this.repairStore = repairStore;
     this.report = report;
     this.footing = footing;
+    this.log = log;
     this.now = now;
   }
 
   /**
    * Call it first. A lost discarding stands, unless the repair has had an order or published since.
-   *
-   * @param lost each with whether it is of this side of any fork
    */
-  void takeOverDiscards(Map<RevocationLog.Discard, Boolean> lost) {
+  void takeOverDiscards() {
+    Map<RevocationLog.Discard, Boolean> lost = log.discards();
     discards.addAll(repairStore.revocations().discards());
     discards.addAll(lost.keySet());
     lost.forEach(
@@ -73,7 +79,8 @@ final class LostOrders {
   }
 
   private static boolean hasOutlived(Repair repair, RevocationLog.Discard discard) {
-    return repair.phase().mayHavePublished()
+    return repair.isAutomatic() // Whatever waits for it is still here.
+        || repair.phase().mayHavePublished()
         || repair.endedBefore
         || repair.orders.stream()
             .anyMatch(it -> !it.command().equals("lost") && it.atMicros() > discard.atMicros());
@@ -111,6 +118,7 @@ final class LostOrders {
         noted.add(repair.id); // It has ended there, or another with its number has.
       }
     }
+    discards.forEach(discard -> endIfOnlyDiscardedHere(discard.repair(), common));
     for (Repair repair : repairStore.open()) {
       if (repair.attempt == null || !theirs.hasBegun(repair.epoch())) {
         continue;
@@ -156,6 +164,18 @@ final class LostOrders {
     }
   }
 
+  private void endIfOnlyDiscardedHere(long id, LeaderTerms.Issued common) {
+    Directive.Standing theirs = footing.standing();
+    if (id <= Math.min(common.lastRepair(), footing.obeyed().mark())
+        && !theirs.openRepairs().contains(id)
+        && !log.hadDiscarded(id, theirs.blockVersion())) {
+      Repair repair = repairStore.findOrThrow(id);
+      if (repair.phase() == Phase.DISCARDED && repair.kind == Repair.Kind.ORDERED) {
+        countAsEnded(repair);
+      }
+    }
+  }
+
   /** The revocation log has what it did. One that is approved here is published again. */
   private void countAsEnded(Repair repair) {
     note(repair);
@@ -163,6 +183,13 @@ final class LostOrders {
       repair.endedBefore = true;
       repairStore.save(repair);
     } else {
+      if (repair.phase() == Phase.DISCARDED) { // Its pages of verdicts are gone.
+        repair.rulings.replaceAll(
+            it ->
+                it instanceof Ruling.Amend || it instanceof Ruling.Decide
+                    ? new Ruling.Decide(0)
+                    : it);
+      }
       repairStore.attempts().forget(repair);
       repair.approved.allowNoMore();
       repairStore.endUnseen(repair, now);

@@ -237,8 +237,8 @@ final class ReportValidator {
       return;
     }
     surveys.remove(partition);
-    var lost = new LostOrders(repairStore, survey.report, survey.footing, now);
-    lost.takeOverDiscards(survey.log.discards());
+    var lost = new LostOrders(repairStore, survey.report, survey.footing, survey.log, now);
+    lost.takeOverDiscards();
     long lastDone = repairStore.coordinatorState().lastDone;
     boolean published = false;
     boolean wasAhead = isAhead(survey.footing);
