@@ -57,6 +57,8 @@ Otherwise it bounds the stores' word from both sides, so no other repair's revoc
 A repair's view now lists what it has redone, and `why` names the last of those orders that is about the action.
 It missed an order that revoked a label, since an action's record lists its labels apart from those who delegated to it (seed 190548545702). The check was right: `why` named the follow-up that had carried the redo. It now matches labels too.
 
+If the order's own record was lost too, `why` said only that a redo had done earlier work again, or named the order that carried the redo (seed 544489618614 of `--losses`). It now ends at the lost record, and says so.
+
 ## A plan that takes a lost number
 
 A resumed coordinator takes orders before any partition has reported, so a new plan can get the number of a lost repair. Found by reading, and then shown by `aPlanThatTakesItsNumberNeitherPaysForItNorIsApproved`:

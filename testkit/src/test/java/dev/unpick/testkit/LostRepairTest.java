@@ -126,6 +126,23 @@ final class LostRepairTest extends ResumedShop {
   }
 
   @Test
+  void orSaysThatItsRecordIsLost() {
+    ActionId sale =
+        unpick.as("other").call(TillAndLedger.SELL, new TillAndLedger.Sale("ann", "c")).action();
+    Group.Point point = shop.till.point();
+    Group.Point orders = shop.coordinator.point();
+    long repair = unpick.revoke("other").id();
+
+    shop.till.stop(0);
+    resume(shop.coordinator, orders);
+    resume(shop.till, point);
+
+    var why = unpick.cluster().inspector(Viewer.operator("operator")).why(sale, null);
+    assertThat(why.repair()).isEqualTo(repair);
+    assertThat(why.ruling()).isEqualTo("The coordinator lost this repair's order in a resume or a restore.");
+  }
+
+  @Test
   void whyNamesARedoneOrderThatRevokedALabel() {
     ActionId sale =
         unpick

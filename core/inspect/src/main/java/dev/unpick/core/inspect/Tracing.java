@@ -143,7 +143,9 @@ final class Tracing {
         partitions.ask(action.id().partition(), query, Query.Records.class).items().stream()
             .flatMap(it -> it.via().stream())
             .toList();
-    return Stream.concat(Stream.of(view), others.reversed().stream().map(partitions::repair))
+    List<RepairView> all =
+        Stream.concat(Stream.of(view), others.reversed().stream().map(partitions::repair)).toList();
+    return all.stream()
         .filter(
             it ->
                 it.rulings().stream().anyMatch(ruling -> names(ruling, action, via))
@@ -152,7 +154,16 @@ final class Tracing {
                         .items()
                         .isEmpty())
         .findFirst()
+        .or(() -> all.stream().filter(Tracing::mayHaveRuledUnnamed).findFirst())
         .orElse(view);
+  }
+
+  private static boolean mayHaveRuledUnnamed(RepairView view) {
+    return isStandIn(view) || view.rulings().stream().anyMatch(Ruling.Relapses.class::isInstance);
+  }
+
+  private static boolean isStandIn(RepairView view) {
+    return view.orders().getFirst().command().equals("lost");
   }
 
   private static boolean names(Ruling ruling, ActionLabel action, List<String> via) {
@@ -173,6 +184,9 @@ final class Tracing {
     ActionLabel action = steps.getLast().affected().action();
     RepairView view = rulerOf(action, Objects.requireNonNull(repair));
     repair = view;
+    if (isStandIn(view)) {
+      return "The coordinator lost this repair's order in a resume or a restore.";
+    }
     List<Reply.Verdicts.Given> verdicts =
         Page.all(paging -> partitions.verdicts(view.id(), action.id(), paging));
     if (!verdicts.isEmpty()) {
