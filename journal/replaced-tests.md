@@ -538,3 +538,9 @@ With the outbox's rule for erased keys taken out, it failed 2 of 20 fresh seeds 
 
 `LateStartTest.itReadsNoMoreRecordsBehindALongerHistory` demanded equal counts behind 100 and 1,000 older actions. A binary search now finds each partition's end in the earlier copy, and its count depends on the bits of a clock value (70 and 73).
 The test allows a difference of 16, so one read for every 50 older actions fails it.
+
+## A lapsed limit between two claims
+
+Seed 544489618449 of `--losses` failed `LimitsHold` with three compensations under a limit of 0. The check was wrong. They had left under a limit of 24, before the coordinator went back.
+The loss then ended that approval, and the 0 was for further effects, of which none left. The check allowed for that only while a claim was waiting. Here the repair was shown as `done` between two claims, and it took the 0 for the approval.
+It now keeps the earlier limit in that state too.

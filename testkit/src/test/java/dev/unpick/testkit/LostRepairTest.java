@@ -139,7 +139,8 @@ final class LostRepairTest extends ResumedShop {
 
     var why = unpick.cluster().inspector(Viewer.operator("operator")).why(sale, null);
     assertThat(why.repair()).isEqualTo(repair);
-    assertThat(why.ruling()).isEqualTo("The coordinator lost this repair's order in a resume or a restore.");
+    assertThat(why.ruling())
+        .isEqualTo("The coordinator lost this repair's order in a resume or a restore.");
   }
 
   @Test

@@ -62,7 +62,8 @@ final class LimitsHold implements Checker {
         mostNeeded.merge(repair.id(), repair.total().outside(), Math::max);
       }
       // A loss or a stop ends an approval, and the limit that is then shown is for further effects.
-      if (repair.needed() == null || !(repair.hasLapsed() || payerHasLapsed(repair))) {
+      boolean hasEnded = repair.needed() != null || repair.state() == RepairView.State.DONE;
+      if (!hasEnded || !(repair.hasLapsed() || payerHasLapsed(repair))) {
         approved.put(repair.id(), repair.outsideLimit());
       }
       Long limit = approved.get(repair.id());
