@@ -42,6 +42,15 @@ Records of `lab bench old`, in bytes an action. Closing was timed in CPU on a cr
 The study expected 19 bytes of index, and we got 23.5 (42 while open). It had dropped the keys from runs of many days. A day's run repeats each principal and row, and its first clock value takes five bytes.
 That share falls as slices grow: it was 34.4 at 3 million actions. With it, level 3 alone missed both targets by a byte or two, which is why blocks are joined in pairs.
 With 1 byte of RocksDB, a closed action takes 93 bytes with UUIDs and 73 with short keys, for targets of 95 and 75. Both are sums: the records were closed again from every tenth slice, and the short keys' figure takes its index from the load with UUIDs, whose terms are the same.
+**Measured whole, it is a little more.** We later loaded 30 million actions of each kind (`lab bench old --history 30000000 --scale 0.1 --shape compact --load-only`), and divided the closed files' bytes by their 28.6 million actions:
+
+| Bytes an action | Records | Index | RocksDB | In all | Target | While open |
+|---|---|---|---|---|---|---|
+| Short keys | 50.2 | 23.9 | 0.8 | 74.9 | 75 | 110 |
+| UUIDs | 71.4 | 23.9 | 1.1 | **96.4** | 95 | 147 |
+
+So the target for UUIDs is missed by 1.4 bytes. Blocks of 4 KB had gained 1.3, and a repair would decompress twice as much for each old record. We left it.
+
 The benchmark loads its history in bursts, so its clock values are closer together than real ones, which flatters old and new alike.
 
 Each slice begins without a dictionary, so a quiet store's open slices compress worse than before: 77 bytes against 62 at 20,000 actions a day, and 100 against 97 at 200,000.

@@ -34,3 +34,17 @@ Each write probes every index run of the last day. At eb0069d9, with 22 million 
 
 `PrefetchTest` counts the owner's bytes from disk: none. With 300,000 keys, p99 was 31 ms warm and 21 to 28 ms cold (32 cores, one run, at 44239164).
 **43 million keys are not measured:** loading them over HTTP had not ended after ten minutes.
+
+## The targets for a year of use
+
+| Target | Result | |
+|---|---|---|
+| The night, within 1.5 times for ten times the history | Not measured at 300 million: the check alone took 465 s at 100 million. From 3 to 30 million, 0.6.0 took 7.3 and 7.4 s for a tenth of the night. Slices have since [doubled or tripled its reads of the index](history-in-slices.md#what-thirty-runs-cost-a-repair) | Not measured |
+| A second repair of its counters, the same | Its reads no longer follow the counter's history: [under 500, from 16,676 and 33,409](counters.md#a-second-repair-of-the-same-counter) | Met by count |
+| `verify`, the same | It [skips what came before the damage](verify.md#starting-late), and must read all that came after | Missed |
+| 75 bytes an action, and 95 with UUIDs | [74.9 and 96.4](history-in-slices.md#bytes) | Met, and missed |
+| No write over 1 s after the restore of an aged backup | [0.01 s](history-in-slices.md#a-restored-store), in one store with no cluster around it | Met there |
+| Level within 10% over 90 days | [Nothing trends up](history-in-slices.md#ninety-days). From least to most, history varies by 8% and the backup by 3%, but heap and files by 17% | Met for bytes. The rest is within 8% of its middle |
+| An upgrade under 25,000 writes a second | See [its runs](coordinated-restart.md#measured) | |
+
+Stores of all five releases are opened by tests. So are backups of 0.5.0 and 0.6.0, the two releases that made any.
