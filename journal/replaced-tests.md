@@ -544,3 +544,10 @@ The test allows a difference of 16, so one read for every 50 older actions fails
 Seed 544489618449 of `--losses` failed `LimitsHold` with three compensations under a limit of 0. The check was wrong. They had left under a limit of 24, before the coordinator went back.
 The loss then ended that approval, and the 0 was for further effects, of which none left. The check allowed for that only while a claim was waiting. Here the repair was shown as `done` between two claims, and it took the 0 for the approval.
 It now keeps the earlier limit in that state too.
+
+## The simulator's wait for effects
+
+At its end a run lets the clock jump an hour whenever an effect is still on its way, 50 times at most, with a quiet second after each. A review makes no noise, so it got only those seconds, and a jump could make it skip a partition and start again.
+In seed 289447122971 a review visits 15,368 actions of one partition in 118,080 tasks, two to a turn. It needs about 50 s. Left alone it ends, and every check passes.
+
+`ReviewsEnd` now puts a jump off while a review that was under way keeps answering new steps, and fails if that takes five minutes. One that stalls, repeats a step or is started again gains nothing, so it fails as before.

@@ -54,6 +54,7 @@ final class Simulation {
   private final FlakyReceivers receivers;
   private final Faults faults;
   private final StrayHints strayHints;
+  private final ReviewsEnd reviews;
   private final Rollout rollout;
   private final LateService lateService;
   private final Repairs repairs;
@@ -99,6 +100,7 @@ final class Simulation {
         new FlakyReceivers(new Dice(seed, "world"), features, application, cluster.receivers());
     faults = new Faults(new Dice(seed, "faults"), features, cluster, hosts);
     strayHints = new StrayHints(new Dice(seed, "hints"), cluster);
+    reviews = new ReviewsEnd(cluster.timeline());
     rollout = new Rollout(new Dice(seed, "rollout"), application, cluster);
     lateService = new LateService(new Dice(seed, "late service"), cluster);
     repairs = new Repairs(cluster);
@@ -276,6 +278,7 @@ final class Simulation {
     Envelope envelope = Envelope.CODEC.decode(message);
     trace.ifPresent(it -> it.sent(from, envelope));
     checkers.forEach(checker -> checker.sent(from, to, envelope));
+    reviews.sent(from, envelope);
     if (features.contains(Feature.STRAY_HINTS) && !faults.isStopped()) {
       strayHints.imitate(from, to, envelope);
     }
@@ -409,6 +412,7 @@ final class Simulation {
     }
     for (int i = 0; i < RETRY_ROUNDS; i++) {
       if (!effectsOnTheirWay().isEmpty()) {
+        reviews.await();
         cluster.timeline().jump(Plot.RETRY_PAUSE);
       } else if (!waits.releaseAll()) {
         break;
