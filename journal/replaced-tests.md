@@ -504,6 +504,7 @@ Now an added call does not count as having run in another's place if all of thes
 | `ReplacedLeaderTest`: two tests of the list of numbers in doubt | `theyIssueNoSerialNumberTwice` replaces them | They accepted a number that came twice, if it was listed |
 | `SerialsThroughFailoversTest`, `SerialsTest`, the simulator's `PlansTakeNoNumbers` | Each change of leader may leave one gap | Weaker, as [the promise now is](reserving-serial-numbers.md). Under one leader there is still none |
 | `SimulationTest.whatAbsentServicesCannotReachIsPublishedWithoutThem` | Its 12 seeds and the next 12, with twice the floor | 34 of its 50 revisions were seed 17's, whose story changed with the wait for a number, leaving 14. Seeds 27 to 74 published 450 before and 476 after |
+| `ResumeSimulationTest.norDoesOneOfFiveVoters` | It writes only once the links are back | In seed 120 it wrote to a leader that it had itself cut off, which rightly committed nothing |
 | `ResumeSimulationTest.aRepeatedResumeThatMeetsTheElectionOfTheFirstForksNothing` | The link is cut after the first survivor has obeyed the first order, not before | The first now needs the other's promise. The second order and the assertions are the same |
 
 ## Retries that never leave a quiet second

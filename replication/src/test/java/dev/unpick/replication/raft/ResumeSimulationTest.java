@@ -175,6 +175,8 @@ class ResumeSimulationTest extends SimulatedGroup {
       cluster.tell(again.survivors().subList(1, 4), log -> log.resume(again));
     }
 
+    cluster.runUntil("the links are back", network.cut::isEmpty);
+    network.runFor(1000);
     write(1);
     network.runFor(3000);
     assertThat(cluster.fork().sides()).hasSize(1);

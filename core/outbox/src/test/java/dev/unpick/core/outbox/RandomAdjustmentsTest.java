@@ -119,13 +119,16 @@ final class RandomAdjustmentsTest {
           case 3 -> failOne();
           case 4 -> {
             if (resumes) {
-              resume(books);
+              resume(random.nextBoolean() ? books : 100L * random.nextInt(12));
             } else {
               rig.restart();
             }
           }
           default -> rig.soon().forEach(attempt -> receive(attempt, random.nextInt(6)));
         }
+      }
+      if (resumes) {
+        repairTo(1250); // Nobody is asked about an effect that has no work.
       }
       finish();
     }
