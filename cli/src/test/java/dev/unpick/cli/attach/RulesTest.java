@@ -221,6 +221,18 @@ class RulesTest extends WithRules {
   }
 
   @Test
+  void anEditOfARowThatShouldNotExistIsGroupedByThat_andNotByItsExplainedTotal() throws Exception {
+    open();
+    run("web", order("a", "tea"));
+    run("bot", "insert into lines values ('a', 1, 'jam', 1, 50);" + ShopSql.total("a"));
+    run("clerk", "update lines set qty = 2 where n = 1;" + ShopSql.total("a"));
+    shop.revoke("bot");
+
+    assertThat(total("a")).isEqualTo("100");
+    assertThat(groups()).isEqualTo(Map.of("shop.lines", 1L));
+  }
+
+  @Test
   void theSourcesOfAValueAreTransactions_withoutBaselinesOrTheAdaptersRecords() throws Exception {
     open();
     shop.as("bot", BAD_TEA);
