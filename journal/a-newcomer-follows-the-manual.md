@@ -58,3 +58,18 @@ But that worker was erased while the corrections still waited for decisions, and
 | `erase --check` demands a `--reason`. A baseline shows a number as changing from `0.00`. A transaction's label has the key `db` | Left |
 
 Two refusals were helpful as they stood: one named the index that the sum needed, and one listed the tables after a mistyped name.
+
+## Afterwards
+
+The reader had now seen the source. With those changes and `--touch`, a like night raised two groups, `+explained` and the managers' notes, and nothing to look at one by one.
+The agent was then reinstated and revoked again, each time under live writes. After each of the three repairs, every row, payslip and bank balance was right.
+
+Then 3,000 random transactions, an eighth of them the agent's, changed hours and grades, moved and cancelled shifts, and deleted timesheets. A second database got those that were not the agent's. Four of 1,440 rows differed:
+
+| Differed | Why | Was a person told? |
+|---|---|---|
+| A shift's pay, and its timesheet | The agent had changed its grade, so the pay was a copy from the wrong row | Yes, as `+unexplained` |
+| A payout | Somebody had put the agent's hours back, which the second database skipped. `undo` made them equal | Yes |
+| A payout | It came from a total that had gone stale, since a shift was moved out of the wrong timesheet | Of the move, but not of the total. Its simpler forms were `+explained`: [trap 10](across-the-boundary.md#traps) |
+
+In a shorter such run, edits of a shift that the agent had made up were grouped under the total, which the rule had explained. They now go by that row's table.

@@ -46,6 +46,16 @@ The trial met the first three as wrong answers. `RuleTrapsTest` has all.
 9. Found by following the tutorial with another schema: a nightly job worked every member's fee out again. For those who had joined at the wrong price that changed nothing, and the design took an unchanged copy for a save of the whole row.
    So the wrong fee was written over the repaired one, 750 of 1,500 members stayed charged tenfold, and `{"as": "rules"}` did not reach them. Letting the rule count whenever it fits would reprice an old order that is saved after an agent has put its price back.
    Now both readings are worked out. Where they agree the cell is put right, and otherwise a person is asked (`UnchangedSavesTest`).
+10. Found by comparing random edits of another schema with a second database: a total can go stale though every write is explained. The agent moved a line from order A to B, and a clerk changed its quantity and totalled B.
+    The repair moved it back, and left A at 150 for lines of 250, in the group that is usually kept. A price of 0 does the same under an ORM, which does not write a total that has not changed.
+    Such work is now `+unwritten`, and names the row (`UnwrittenTotalsTest`).
+
+| Option for 10 | Result |
+|---|---|
+| Work the total out although the transaction did not write it | Wrong for some. Adding a free line leaves the same bytes in an application that totals at once, and in one whose total is fixed at checkout |
+| Work it out only for the line that was moved | Not built. Which order is right is known only in the replay, and the rows of its sum would have had to be recorded with the transaction. It would still be a guess |
+| Ask only if the line's share was 0 | Not built. It needs each sum's term evaluated twice, and saves one answer for a whole group |
+| **Give it a group of its own** | Chosen. The total stays stale until a person or the application writes it |
 
 ## Decisions
 
@@ -57,7 +67,19 @@ Marking the cell, so that later writes count as differences by themselves, would
 
 The first design listed unexplained writes until a day after the undo. Each discount would then reopen a closed question. The list ends at the undo, and a later write is asked about only if an undone value explains it.
 
-The number of decisions has not fallen, and that is on purpose. A night of any size takes six answers. Two ways to ask less were weighed:
+The number of decisions has not fallen, and that is on purpose. The benchmark settles a night with six answers, but only since it knows that `keep` is right.
+This is what an operator has to do at its default size of 400 made-up orders, with 748 more during the repair:
+
+| Asked | Items | Takes |
+|---|---|---|
+| `+explained` | 963 | One answer |
+| `+beside`, for notes and for addresses | 43 and 39 | One answer each |
+| `+unexplained` totals, and prices that somebody overwrote in lines and in items | 11, 4 and 3 | A look at each |
+| Four `unseen-readers` questions | 24 in each list | Reading them, and one command |
+
+So 1,063 decisions come to three answers in bulk, 18 to look at, and four lists. The last two grow with the night: here about one order in 22 needs a look.
+
+Two ways to ask less were weighed:
 
 | Option | Why not |
 |---|---|

@@ -66,6 +66,10 @@ public final class CommitRules {
               requireNonNull(last.after()).get(column.slot()));
     }
 
+    boolean changesAny(List<Shape.Column> columns) {
+      return last.after() == null || columns.stream().anyMatch(this::changes);
+    }
+
     @Nullable String value(Shape.Column column) {
       return last.layout().reported(requireNonNull(last.after()), column.slot());
     }
@@ -80,6 +84,8 @@ public final class CommitRules {
   private final List<Rule> rules = new ArrayList<>();
   private final List<Ranked> derivations = new ArrayList<>();
   private final Map<Long, Sending> sends = new LinkedHashMap<>();
+  private final Map<RowName, Written> rows = new LinkedHashMap<>();
+  private Ruled.@Nullable Unwritten unwritten;
 
   private CommitRules(Function<String, @Nullable Layout> tables) {
     this.tables = tables;
@@ -95,15 +101,21 @@ public final class CommitRules {
       Commit commit,
       Function<Layout, @Nullable TableRules> rulesOf,
       Function<String, @Nullable Layout> tables) {
-    var rows = new LinkedHashMap<RowName, Written>();
+    var found = new CommitRules(tables);
     for (Edit edit : commit.isUndo() ? List.<Edit>of() : commit.edits()) {
       if (rulesOf.apply(edit.layout()) != null && edit.layout().hasKey()) {
-        rows.computeIfAbsent(edit.row(), _ -> new Written(edit)).add(edit);
+        found.rows.computeIfAbsent(edit.row(), _ -> new Written(edit)).add(edit);
       }
     }
-    var found = new CommitRules(tables);
-    for (Written row : rows.values()) {
+    for (Written row : found.rows.values()) {
       TableRules own = requireNonNull(rulesOf.apply(row.last.layout()));
+      for (TableRules.Join join : own.summedIn()) {
+        Layout parent = tables.apply(join.table());
+        TableRules sums = parent == null ? null : rulesOf.apply(parent);
+        if (parent != null && sums != null) {
+          sums.derive().forEach(rule -> found.findUnwrittenSum(rule, parent, row));
+        }
+      }
       if (row.last.after() != null) {
         own.derive().forEach(rule -> found.derive(rule, row));
         if (own.send() != null && row.inserted && !row.moved) {
@@ -115,20 +127,61 @@ public final class CommitRules {
     return new Ruled(
         found.derivations.isEmpty() ? List.of() : found.rules,
         found.derivations.stream().map(Ranked::derivation).toList(),
-        List.copyOf(found.sends.values()));
+        List.copyOf(found.sends.values()),
+        found.unwritten);
+  }
+
+  private void findUnwrittenSum(TableRules.Derive written, Layout parent, Written child) {
+    Integer place = placeOf(written, parent);
+    if (place == null) {
+      return;
+    }
+    Rule rule = rules.get(place);
+    for (Rule.Table table : rule.others()) {
+      if (!table.children()
+          || table.id() != child.last.layout().generation()
+          || !(child.changesAny(table.columns()) || child.changesAny(table.link()))) {
+        continue;
+      }
+      List<Integer> slots = table.link().stream().map(Shape.Column::slot).toList();
+      for (Image image : new @Nullable Image[] {child.before, child.last.after()}) {
+        if (image != null && slots.stream().allMatch(slot -> image.get(slot) != null)) {
+          Written sum = rows.get(new RowName(parent.generation(), Values.key(image, slots)));
+          if (sum == null || !sum.slots.contains(rule.column().slot())) {
+            noteUnwritten(rule, child);
+          }
+        }
+      }
+    }
+  }
+
+  private void noteUnwritten(Rule rule, Written source) {
+    if (unwritten == null) {
+      unwritten =
+          new Ruled.Unwritten(rule.target(), source.last.layout().name(), source.last.row().key());
+    }
+  }
+
+  private @Nullable Integer placeOf(TableRules.Derive rule, Layout layout) {
+    return places
+        .computeIfAbsent(new Place(layout.id(), rule.column()), _ -> resolve(rule, layout))
+        .orElse(null);
   }
 
   private void derive(TableRules.Derive written, Written row) {
     Layout layout = row.last.layout();
-    Integer place =
-        places
-            .computeIfAbsent(
-                new Place(layout.id(), written.column()), _ -> resolve(written, layout))
-            .orElse(null);
-    if (place == null || !row.slots.contains(rules.get(place).column().slot())) {
+    Integer place = placeOf(written, layout);
+    if (place == null) {
       return;
     }
     Rule rule = rules.get(place);
+    if (!row.slots.contains(rule.column().slot())) {
+      if (row.changesAny(rule.own().columns())
+          || rule.others().stream().anyMatch(it -> !it.children() && row.changesAny(it.link()))) {
+        noteUnwritten(rule, row);
+      }
+      return;
+    }
     Image after = requireNonNull(row.last.after());
     var joined = new ArrayList<Derivation.Joined>();
     boolean readsParent = false;

@@ -24,6 +24,9 @@ public record Objection(String subject, String detail, List<Change> wrong, @Null
   /** Before a column whose rule did not give what was written. */
   public static final String UNEXPLAINED = "+unexplained:";
 
+  /** Before a column whose rule reads what was changed, and which was not written. */
+  public static final String UNWRITTEN = "+unwritten:";
+
   /** Before the columns of an edit that wrote no wrong cell. */
   public static final String BESIDE = "+beside:";
 
@@ -46,6 +49,9 @@ public record Objection(String subject, String detail, List<Change> wrong, @Null
     return switch (subject.substring(0, subject.length() - named.length())) {
       case UNEXPLAINED ->
           "Wrote %s, which its rule does not explain, and may rest on a wrong value"
+              .formatted(named);
+      case UNWRITTEN ->
+          "Changed what %s is made of, and did not write it. Unless the application does so later, it lacks that change"
               .formatted(named);
       case BESIDE -> "Wrote only %s, which was not wrong, beside a value that was".formatted(named);
       case PERHAPS_SET ->

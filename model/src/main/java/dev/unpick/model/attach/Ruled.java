@@ -1,16 +1,30 @@
 package dev.unpick.model.attach;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a database's rules make of one transaction.
  *
  * @param derivations each after those that it depends on
+ * @param unwritten the first such, if any
  */
-public record Ruled(List<Rule> rules, List<Derivation> derivations, List<Sending> sends) {
-  public static final Ruled NOTHING = new Ruled(List.of(), List.of(), List.of());
+public record Ruled(
+    List<Rule> rules,
+    List<Derivation> derivations,
+    List<Sending> sends,
+    @Nullable Unwritten unwritten) {
+  public static final Ruled NOTHING = new Ruled(List.of(), List.of(), List.of(), null);
+
+  /**
+   * That it changed what a rule reads in a row, and did not write the cell that follows from that.
+   * The application may do so later. Or it saw no difference there, only because a value was wrong.
+   *
+   * @param target of the rule
+   */
+  public record Unwritten(String target, String table, String key) {}
 
   public Ruled with(List<Derivation> others) {
-    return new Ruled(others.isEmpty() ? List.of() : rules, others, sends);
+    return new Ruled(others.isEmpty() ? List.of() : rules, others, sends, unwritten);
   }
 }
