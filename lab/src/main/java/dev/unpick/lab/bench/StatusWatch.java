@@ -98,19 +98,22 @@ final class StatusWatch implements AutoCloseable {
    * of other lines would take minutes and could show nothing.
    */
   private <T> long countMissing(Sightings<T> kind, Function<Paging, Page<T>> listing) {
-    long count = 0;
-    for (var partition : kind.byPartition.entrySet()) {
-      var missing = new HashSet<>(partition.getValue());
-      // This is the cursor at which a listing enters that partition.
-      String cursor = partition.getKey() + "~";
-      while (cursor != null && !missing.isEmpty()) {
-        Page<T> page = listing.apply(new Paging(cursor, Paging.MAX_LIMIT));
-        page.items().stream().map(kind.line).map(this::observe).forEach(missing::remove);
-        cursor = page.next();
-      }
-      count += missing.size();
+    return kind.byPartition.keySet().parallelStream()
+        .mapToLong(partition -> countMissing(kind, partition, listing))
+        .sum();
+  }
+
+  private <T> long countMissing(
+      Sightings<T> kind, int partition, Function<Paging, Page<T>> listing) {
+    var missing = new HashSet<>(kind.byPartition.getOrDefault(partition, Set.of()));
+    // This is the cursor at which a listing enters that partition.
+    String cursor = partition + "~";
+    while (cursor != null && !missing.isEmpty()) {
+      Page<T> page = listing.apply(new Paging(cursor, Paging.MAX_LIMIT));
+      page.items().stream().map(kind.line).map(this::observe).forEach(missing::remove);
+      cursor = page.next();
     }
-    return count;
+    return missing.size();
   }
 
   private <T> void remember(Sightings<T> kind, Page<T> page) {
@@ -121,7 +124,7 @@ final class StatusWatch implements AutoCloseable {
     }
   }
 
-  private String observe(Line line) {
+  private synchronized String observe(Line line) {
     observations++;
     Status earlier = seen.get(line.id);
     if (earlier != null && earlier != line.status && earlier.rank() >= line.status.rank()) {
