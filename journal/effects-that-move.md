@@ -55,6 +55,11 @@ arrived at a closed entry was corrected without waiting for a decision.
 
 `LateRoundsTest` holds that as a law over random moves. With the first option it failed at its 4th and its 35th seed, where the simulator had needed 20,000.
 
+## A repair with two rounds
+
+A round offers what its repair lists, and then the questions of earlier epochs. After the coordinator has gone back, one repair can be published in two epochs, so a question from its first was offered twice.
+It was handed two twins. What it set aside for the second took the name of what it had set aside for the first, and a payment that stood was then in no entry (seed 432147914002). The second step now leaves out what the repair lists.
+
 ## Cost
 
 `OutboxBenchmark`, 100,000 changed postings in one partition, for each effect. Its times were too noisy to use.

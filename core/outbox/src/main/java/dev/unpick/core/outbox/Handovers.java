@@ -35,10 +35,14 @@ final class Handovers {
     results = parts.results;
   }
 
-  /** Whether an earlier repair's question may be answered by a twin from this round. */
+  /**
+   * Whether another repair's question may be answered by a twin from this round. One that this
+   * repair lists, from any epoch, has been offered already.
+   */
   static boolean isLeftOver(Entry parked, Round round) {
     return round.repair != 0
         && parked.epoch < round.epoch
+        && parked.listing(round.repair) == null
         && !parked.listings.isEmpty()
         && parked.words.question() != Cause.FAILED_LATER;
   }

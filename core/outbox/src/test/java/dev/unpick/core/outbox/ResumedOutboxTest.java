@@ -6,6 +6,7 @@ import static dev.unpick.core.outbox.Rig.MAIL;
 import static dev.unpick.core.outbox.Rig.SMS;
 import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.Attempt;
@@ -40,6 +41,25 @@ class ResumedOutboxTest {
   private void assertOnlyAsked(Cause cause) {
     assertThat(rig.soon()).isEmpty();
     assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(cause);
+  }
+
+  /** A coordinator that has gone back publishes a repair again, under its old number. */
+  @Test
+  void whatARepairHadAskedAboutIsNotForgottenWhenThatRepairBringsTwoTwins() {
+    EffectId asked = rig.delivered(effect(FAX, "ann", "4"));
+    List<EffectId> twins =
+        List.of(rig.delivered(effect(FAX, "ann", "2")), rig.delivered(effect(FAX, "ann", "2")));
+    rig.repair(asked, effect(FAX, "ann", "2"));
+    assertOnlyAsked(Cause.NO_COMPENSATION);
+
+    long again = rig.repair + 1;
+    twins.forEach(twin -> rig.revise(twin, null, again));
+    rig.outbox.done(again, Map.of());
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked())
+        .extracting(view -> text(requireNonNull(view.sent())))
+        .containsExactlyInAnyOrder("4", "2");
   }
 
   @Test
