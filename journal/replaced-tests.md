@@ -552,3 +552,12 @@ At its end a run lets the clock jump an hour whenever an effect is still on its 
 In seed 289447122971 a review visits 15,368 actions of one partition in 118,080 tasks, two to a turn. It needs about 50 s. Left alone it ends, and every check passes.
 
 `ReviewsEnd` now puts a jump off while a review that was under way keeps answering new steps, and fails if that takes five minutes. One that stalls, repeats a step or is started again gains nothing, so it fails as before.
+
+## Two races in the upgrade check's orders
+
+Both ended `lab/upgrade/run` with no verdict, while the earlier release still ran. What it judges is the same.
+
+| Race | Now |
+|---|---|
+| Under 0.6.0 another repair changed the last plan, its approval lapsed, and the script waited for an hour | It reads the plan and approves again. It still fails if nothing is in flight at the kill |
+| Under 0.4.0 a reinstatement was done before its stop arrived (seeds 11470135 and 1863529830) | It revokes the agent again, and tries up to three times. It still fails if no repair was stopped |
