@@ -935,3 +935,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The check of relapses took an overtaken repair for a later one](relapse-check-and-overtaking.md)
 - [A hot key's next job ran ahead of a cursor](a-late-cursor-on-a-hot-key.md)
 - [`why` ended at a redo, and named no order](why-ended-at-a-redo.md)
+- [A clock that was set back hid an outage](silence-and-a-clock-set-back.md)

@@ -199,10 +199,15 @@ final class Reports {
     return now - deafMicros - line(partition).heardAt > SILENT_MICROS;
   }
 
-  /** Call it in each turn. Nobody is silent for the time in which this leader did not run. */
+  /**
+   * Call it in each turn. Nobody is silent for the time in which this leader did not run, and a
+   * clock that is set back takes no silence away.
+   */
   void listen(long now) {
     if (listenedAt != 0 && now - listenedAt > NodePost.BEAT_MICROS) {
       deafMicros += now - listenedAt - NodePost.BEAT_MICROS / 2;
+    } else if (now < listenedAt) {
+      deafMicros -= listenedAt - now;
     }
     listenedAt = now;
   }
