@@ -93,3 +93,12 @@ one was always waiting, and the seal ends only when none is. We had taken it for
 
 `OpenKeys` now keeps the note of each key that a write has waited for, until the next round. We could have told it from how far the pass over the stored drafts had got, at no cost in memory. But that pass belongs to the
 round before until its first job, and a key that wrongly counts as served could switch to a third value.
+
+## A hold that outlived its outage
+
+In seed 432147910588 a write was refused for as long as `s2` was away, though `s2` could reach no field of its service. It read a field that its key had noted as held in an *earlier* outage of the same repair, and those notes only grew.
+
+A clearance proves that nothing outside its reach can still change, and the guard already relied on that for all other reads. So a key's note now names the services that it was made for. Once a clearance is for others, only what that reaches stays held.
+Our first version always cut the note down to the last reach. But a key's history can hold more than the reach of its own round, if a draft has read something new since, so that could have let a third value through. No test or seed showed it; reading `Exposure` did.
+
+Test: `SwitchGuardTest.butNotOnceTheBankIsBack_thoughAnotherServiceIsAway`.

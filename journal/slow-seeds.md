@@ -37,3 +37,5 @@ That is one run, and any change of timing also makes it pass, so it is weak evid
 
 It still fails `WorkIsLinear`. Of the 171 KB that its 32 calls add to the log, the queue, the blocks and the listing have about 30 each, and the postings, the packets and the segments 14 to 21.
 All of those hold the calls' positions, which grow with depth. No one of them is enough to pass, so it needs a shorter form of position. That was not built.
+
+Seed 432147913714 fails for the same reason. Its longer history has 528 added calls, whose positions have up to 325 units, and the short one has none. Its operations for each unit of the closure grow 1.7 times, which passes, and its log bytes 4.1 times. The postings, the listing, the queue and the blocks have three quarters of those.

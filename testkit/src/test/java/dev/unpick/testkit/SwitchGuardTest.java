@@ -19,11 +19,11 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
 import dev.unpick.testkit.ShopAndBank.In;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -42,7 +42,8 @@ final class SwitchGuardTest {
           new Catalog()
               .add(ShopAndBank.shop(), 1)
               .add(ShopAndBank.bank().build(), 1)
-              .add(post(), 1),
+              .add(post(), 1)
+              .add(Service.named("notes").tables(Table.of("notes", "note")).build(), 1),
           Settings.defaults("test"));
   private final Actor ann = unpick.as("ann");
   private RepairView repair;
@@ -86,8 +87,7 @@ final class SwitchGuardTest {
     }
   }
 
-  @BeforeEach
-  void switchATariffWithoutTheBank() {
+  private void switchATariffWithoutTheBank(Group... others) {
     ann.insert(ACCOUNTS, "a", Map.of("limit", 50));
     ann.insert(ORDERS, "a", Map.of("held", 0));
     ann.insert(LINES, "a/1", Map.of("price", 10));
@@ -96,6 +96,7 @@ final class SwitchGuardTest {
     unpick.as("bot").set(RATE, "a", 1L);
     ann.call(CHECKOUT, new In("a", 0));
     unpick.cluster().group(2).stop(0);
+    List.of(others).forEach(other -> other.stop(0));
     repair = unpick.startRevoking("bot");
     unpick.settleAfterEachWrite(false);
     letASealPass();
@@ -128,6 +129,7 @@ final class SwitchGuardTest {
 
   @Test
   void aWriteThatLooksAHeldValueUpWaitsOnlyWhereItsKeyHasSwitched() {
+    switchATariffWithoutTheBank();
     callAgainAfterASeal(LOWER, new In("b", 7));
 
     assertWaitsForTheBank(LOWER, new In("a", 7));
@@ -135,18 +137,39 @@ final class SwitchGuardTest {
 
   @Test
   void oneThatMayCallWhatHasSwitchedWaitsUnderAnyKey() {
+    switchATariffWithoutTheBank();
     assertWaitsForTheBank(ASK, new In("b", 7));
   }
 
   @Test
   void soDoesOneThatReadsWhatSuchAWriteMayChange() {
+    switchATariffWithoutTheBank();
     callAgainAfterASeal(INSURE, new In("a", 7));
 
     assertWaitsForTheBank(COPY, new In("a", 0));
   }
 
   @Test
+  void butNotOnceTheBankIsBack_thoughAnotherServiceIsAway() {
+    switchATariffWithoutTheBank(unpick.cluster().group(4));
+    callAgainAfterASeal(INSURE, new In("a", 7));
+    unpick.cluster().group(2).start();
+    letASealPass();
+    letASealPass();
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.APPLYING);
+
+    ann.call(COPY, new In("a", 0));
+    long insured = unpick.get(INSURED, "a");
+    assertThat(unpick.get(RATE, "a")).isEqualTo(insured);
+
+    unpick.cluster().group(4).start();
+    unpick.finish(repair);
+    assertThat(unpick.get(RATE, "a")).isEqualTo(insured);
+  }
+
+  @Test
   void aWriteThatReliesOnNothingHeldMayChangeWhatHasSwitched() {
+    switchATariffWithoutTheBank();
     ann.call(SET, new In("a", 6));
     ann.call(COPY, new In("a", 0));
 

@@ -48,15 +48,21 @@ final class SwitchGuard {
     }
   }
 
-  /** Of one key, the fields that have switched and those that may yet change. */
-  private record Key(Fields switched, Fields held) {
-    static final Key NONE = new Key(Fields.NONE, Fields.NONE);
-    static final Codec<Key> CODEC =
-        new Codec<>(
-            (out, it) ->
-                List.of(it.switched, it.held)
-                    .forEach(each -> Fields.CODEC.writer().accept(out, each)),
-            in -> new Key(Fields.CODEC.reader().apply(in), Fields.CODEC.reader().apply(in)));
+  /** Of one key, the fields that have switched, and those that some absent services may change. */
+  private record Key(Fields switched, Fields held, Set<String> absent) {
+    static final Key NONE = new Key(Fields.NONE, Fields.NONE, Set.of());
+
+    static void write(Encoder out, Key it) {
+      List.of(it.switched, it.held).forEach(each -> Fields.CODEC.writer().accept(out, each));
+      out.list(it.absent, Encoder::text);
+    }
+
+    static Key read(Decoder in) {
+      return new Key(
+          Fields.CODEC.reader().apply(in),
+          Fields.CODEC.reader().apply(in),
+          new TreeSet<>(in.list(Decoder::text)));
+    }
   }
 
   private final Parts parts;
@@ -84,7 +90,7 @@ final class SwitchGuard {
                 space,
                 Tables.Epoch.SWITCHED_FIELDS,
                 it -> new Encoder().text(it).toBytes(),
-                Key.CODEC);
+                new Codec<>(Key::write, Key::read));
   }
 
   void follow(@Nullable Outage outage) {
@@ -117,13 +123,15 @@ final class SwitchGuard {
   void switched(RowRef row, long cells) {
     if (isOn()) {
       String name = RowRef.partitionKey(row.key());
-      keys.put(name, new Key(of(name).switched.plus(row.table(), cells), of(name).held));
+      Key key = of(name);
+      keys.put(name, new Key(key.switched.plus(row.table(), cells), key.held, key.absent));
     }
   }
 
-  void hold(String key, Fields more) {
-    if (!of(key).held.include(more)) {
-      keys.put(key, new Key(of(key).switched, of(key).held.plus(more)));
+  void hold(String name, Fields more) {
+    Key key = of(name);
+    if (!key.held.include(more)) {
+      keys.put(name, new Key(key.switched, key.held.plus(more), key.absent));
     }
   }
 
@@ -228,7 +236,14 @@ final class SwitchGuard {
     return parts.flows().active();
   }
 
-  private Key of(String key) {
-    return Objects.requireNonNullElse(keys.get(key), Key.NONE);
+  /** What was held for other services is final by now, unless the last clearance reaches it too. */
+  private Key of(String name) {
+    Key key = Objects.requireNonNullElse(keys.get(name), Key.NONE);
+    Limit last = isOn() ? limits.get().getLast() : null;
+    if (last == null || last.absent.equals(key.absent)) {
+      return key;
+    }
+    Fields reached = last.reach.fieldsOf(parts.service().name());
+    return new Key(key.switched, key.held.within(reached), last.absent);
   }
 }

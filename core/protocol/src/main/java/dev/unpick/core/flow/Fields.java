@@ -45,6 +45,16 @@ public record Fields(boolean all, Map<Integer, Long> byTable) {
         : byTable.keySet().stream().anyMatch(table -> (cells(table) & other.cells(table)) != 0);
   }
 
+  public Fields within(Fields other) {
+    if (all) {
+      return other;
+    }
+    var shared = new TreeMap<>(byTable);
+    shared.replaceAll((table, cells) -> cells & other.cells(table));
+    shared.values().removeIf(cells -> cells == 0);
+    return new Fields(false, shared);
+  }
+
   public Fields plus(int table, long cells) {
     return has(table, cells) ? this : plus(new Fields(false, Map.of(table, cells)));
   }
