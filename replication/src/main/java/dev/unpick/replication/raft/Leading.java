@@ -65,7 +65,8 @@ final class Leading {
   }
 
   void tick() {
-    if (followers != null) {
+    // Another part's tick may just have stepped down.
+    if (followers != null && followers.isCurrent()) {
       followers.tick();
     }
   }

@@ -82,6 +82,25 @@ class SleepSimulationTest extends SimulatedGroup {
     assertThat(awaitSuccessor(old).state).hasSize(2);
   }
 
+  /** A busy leader sends to one follower only now and then. That falls due as it steps down. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aBusyLeaderWhoseDiskHangsStepsDownAndGoesOnAsAFollower(long seed) throws IOException {
+    found(seed);
+    Replica old = leader();
+    network.diskMillis.put(old.name, Integer.MAX_VALUE - 1);
+
+    var _ = old.write();
+    network.runFor(4450 + network.random.nextInt(100));
+    for (int write = 0; write < 12 + seed % 2; write++) {
+      var _ = old.write();
+      network.runFor(30);
+    }
+
+    Replica next = awaitSuccessor(old);
+    cluster.runUntil("it follows", () -> next.name.equals(old.log.status().leader()));
+  }
+
   /** No write comes between a fault and the recovery, so none can be what wakes the group. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
