@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Rows {
   private static final int MOST_RECENT = 4096;
 
+  /** Of all partitions together, since decoded rows are large. */
+  private static final int ALL_RECENT = 1 << 20;
+
   /** A row with more text than this is held only in its encoded form. */
   private static final int RECENT_CHARS = 1024;
 
@@ -45,13 +48,15 @@ final class Rows {
   private final @Nullable Recent[] recent;
   private final ScannableKeys scannable;
 
-  Rows(Deployment service, Scratch scratch, long memoryBytes) {
+  Rows(Deployment service, Scratch scratch, int partitions) {
+    long memoryBytes = scratch.rowBytes() / partitions;
+    int most = Math.clamp(ALL_RECENT / partitions, 1, MOST_RECENT);
     this.service = service;
     encoded = new SpillMap(scratch, memoryBytes / 2);
     scannable = new ScannableKeys(scratch, memoryBytes / 4);
     recent =
         new Recent
-            [Integer.highestOneBit(Math.clamp(memoryBytes / 4 / RECENT_CHARS, 1, MOST_RECENT))];
+            [Integer.highestOneBit(Math.clamp(memoryBytes / 4 / RECENT_CHARS, 1, most))];
   }
 
   Cells get(RowRef row) {

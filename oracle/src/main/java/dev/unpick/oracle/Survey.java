@@ -24,7 +24,7 @@ record Survey(
       int windowActions,
       Scratch scratch,
       Executor readers) {
-    var watched = new Watched(scratch, windowActions, histories.actionsEver());
+    var watched = new Watched(scratch, windowActions, histories);
     var exemptions = new Exemptions(catalog, histories, unfinished, scratch);
     var erasures = new Erasures();
     Feed.onEach(

@@ -47,13 +47,14 @@ final class Watched {
   private Watched(
       Scratch scratch,
       int windowActions,
+      int stretch,
       BloomFilter wanted,
       NavigableMap<Long, Position> earliestReads) {
     this.scratch = scratch;
     this.windowActions = windowActions;
     this.wanted = wanted;
     this.earliestReads = earliestReads;
-    stretch = Math.min(windowActions, LONGEST_STRETCH);
+    this.stretch = stretch;
     stripes =
         Stream.generate(() -> new Pasts(scratch, scratch.pastBytes() / STRIPES))
             .limit(STRIPES)
@@ -61,11 +62,13 @@ final class Watched {
   }
 
   /** Watches nothing until each partition has had its {@link #survey}. */
-  Watched(Scratch scratch, int windowActions, long actions) {
+  Watched(Scratch scratch, int windowActions, Histories histories) {
     this(
         scratch,
         windowActions,
-        new BloomFilter(actions / 4, scratch.tableBytes()),
+        // A window can take in the unfinished stretch of every partition.
+        Math.clamp(windowActions / histories.partitions(), 1, LONGEST_STRETCH),
+        new BloomFilter(histories.actionsEver() / 4, scratch.tableBytes()),
         new ConcurrentSkipListMap<>());
   }
 
@@ -76,7 +79,7 @@ final class Watched {
     for (long end : earliestReads.descendingKeySet()) {
       earliest = fromEach.merge(end, earliest, Position::min);
     }
-    return new Watched(scratch, windowActions, wanted, fromEach);
+    return new Watched(scratch, windowActions, stretch, wanted, fromEach);
   }
 
   /** Reads one partition's history, and shows it to a visitor too. */

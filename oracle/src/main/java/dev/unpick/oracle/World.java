@@ -44,7 +44,7 @@ final class World {
                     new Rows(
                         catalog.ofPartition(partition),
                         scratch,
-                        scratch.rowBytes() / catalog.partitionCount()))
+                        catalog.partitionCount()))
             .toList();
     this.lookback =
         (partition, row, point) -> {
