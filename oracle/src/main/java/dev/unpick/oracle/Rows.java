@@ -54,9 +54,7 @@ final class Rows {
     this.service = service;
     encoded = new SpillMap(scratch, memoryBytes / 2);
     scannable = new ScannableKeys(scratch, memoryBytes / 4);
-    recent =
-        new Recent
-            [Integer.highestOneBit(Math.clamp(memoryBytes / 4 / RECENT_CHARS, 1, most))];
+    recent = new Recent[Integer.highestOneBit(Math.clamp(memoryBytes / 4 / RECENT_CHARS, 1, most))];
   }
 
   Cells get(RowRef row) {

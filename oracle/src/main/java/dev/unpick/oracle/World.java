@@ -41,10 +41,7 @@ final class World {
         IntStream.rangeClosed(1, catalog.partitionCount())
             .mapToObj(
                 partition ->
-                    new Rows(
-                        catalog.ofPartition(partition),
-                        scratch,
-                        catalog.partitionCount()))
+                    new Rows(catalog.ofPartition(partition), scratch, catalog.partitionCount()))
             .toList();
     this.lookback =
         (partition, row, point) -> {

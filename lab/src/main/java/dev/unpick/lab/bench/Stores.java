@@ -6,6 +6,7 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.EffectiveLayout;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.TopologyCache;
+import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.StoreOptions;
 import dev.unpick.terminal.CommandFailure;
@@ -97,16 +98,26 @@ public final class Stores implements AutoCloseable {
     partitions.forEach(partition -> partition.store().close());
   }
 
-  /** Other hosts need to return only one replica of each group. */
+  /** Other hosts return only one replica of each group, which may have been on the move. */
+  private static List<Path> returned(Testbed bed, GroupSpec group) {
+    List<Path> listed = bed.storeFolders(group).stream().filter(Files::exists).toList();
+    return !listed.isEmpty()
+        ? listed
+        : bed.cluster().nodes().stream()
+            .map(node -> GroupsConfig.storeFolder(node.data(), group.number()))
+            .filter(Files::exists)
+            .toList();
+  }
+
   private static Opened furthest(Testbed bed, GroupSpec group) {
     long share = Runtime.getRuntime().maxMemory() / 8 / bed.cluster().groups().size();
     StoreOptions options = StoreOptions.ofMemory(Math.clamp(share, LEAST_BYTES, MOST_BYTES));
     List<Opened> replicas =
-        bed.storeFolders(group).stream()
-            .filter(folder -> !bed.isElsewhere() || Files.exists(folder))
-            .map(folder -> new Opened(folder, DiskStore.openReadOnly(folder, options)))
-            .sorted(Comparator.comparingLong(replica -> -replica.store().lastBatch()))
-            .toList();
+        (bed.isElsewhere() ? returned(bed, group) : bed.storeFolders(group))
+            .stream()
+                .map(folder -> new Opened(folder, DiskStore.openReadOnly(folder, options)))
+                .sorted(Comparator.comparingLong(replica -> -replica.store().lastBatch()))
+                .toList();
     if (replicas.isEmpty()) {
       throw new CommandFailure("No host has returned a store of " + group.name() + ".");
     }
