@@ -51,3 +51,26 @@ none was at full size.**
 
 Later, on eight busy cores, one run each and both right: `zone --scale 0.1 --rate 3000 --partitions 3` had a longest write of 901 ms again, and none unserved.
 `failover --rate 10000`, with a p99 of 230 ms before any fault, had longest writes of 1,466 and 254 ms after its two kills, and 473 and 420 ms in planned restarts. Elections took 25 to 110 ms, so the rest of the first was probably a cold leader with a backlog.
+
+## A slow node beside a lost zone
+
+The whole peak season left 69,316 writes unserved. Seven of its eight sets of three nodes failed over and served. In the eighth, one node was lost, and another's host withheld 52% of the CPU time that it wanted.
+That one came to lead about 166 groups, and was so full that its heartbeats were late. The third led 84 and was 76% idle, since each of its commits needed the full one.
+
+| Found | Change |
+|---|---|
+| A node was slow only beside most of a group's members. With one of three lost, that could never be | It is compared with the fellows that it hears |
+| Steal comes in short slices, which `PauseMeter` hardly counts. Half a minute before the fault the node seems to have lost its leaders, and got them back | `StealMeter` reads the kernel's count. It takes the share of the time wanted, not of all time, which would fall as soon as the leaders had left |
+| A slow node could win the lost node's groups | It counts as the youngest, so it stands last and is the follower that is spared |
+
+The limits of 40% and 25% are a judgement from that one run. Two nodes that lost 35% and 43% went on serving, and the first would keep its leaders.
+
+Three nodes with 121 groups and 5,000 writes a second, on eight busy cores, one of them killed. One run each:
+
+| The second node | Its leaders |
+|---|---|
+| Runs half the time | All 62 had left within 4 s |
+| Shares one core with 30 busy loops | It fell behind as in the large run, and the third served 2,000 writes a second at a p99 of 3.6 s. All 40 had left after 18 s, and then all writes were served at 95 ms |
+| Shares one core with two | They stayed, and writes had a p99 of 0.3 s |
+
+Steal itself cannot be made here, so only `PacesTest` has it, with that run's counts. **A wrong guess** was that the idle node had lost its leaders too.

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How quick and how warm this node and its fellows are, as they tell each other each second. A node
- * is slow only beside most of a group, so a cluster that is slow all over moves no leader.
- * Thread-safe.
+ * is slow only beside most of the fellows that it hears, so a cluster that is slow all over moves
+ * no leader. Thread-safe.
  */
 final class Paces {
   static final String SLOW_DISK = "Its disk is much slower than the other replicas'";
@@ -38,6 +38,7 @@ final class Paces {
       boolean quick, boolean warm, long writeNanos, long startedMillis, long round) {}
 
   private final PauseMeter pauses;
+  private final StealMeter steal;
   private final long startedMillis;
   private final Map<String, Pace> fellows = new ConcurrentHashMap<>();
   private volatile BooleanSupplier warmedUp = () -> true;
@@ -46,7 +47,8 @@ final class Paces {
   private long lastWriteNanos;
   private long lastWriteRound;
 
-  Paces(PauseMeter pauses, long startedMillis) {
+  Paces(PauseMeter pauses, StealMeter steal, long startedMillis) {
+    this.steal = steal;
     this.startedMillis = startedMillis;
     this.pauses = pauses;
   }
@@ -73,7 +75,7 @@ final class Paces {
 
   byte[] own() {
     return new Encoder()
-        .flag(pauses.isQuick())
+        .flag(pauses.isQuick() && steal.isQuick())
         .flag(isWarm())
         .number(writeNanos)
         .number(startedMillis())
@@ -85,8 +87,11 @@ final class Paces {
     fellows.put(peer, new Pace(in.flag(), in.flag(), in.number(), in.number(), round));
   }
 
-  /** When this node started, or 0 if that was long ago. */
+  /** When this node started, or 0 if that was long ago. A slow one counts as the youngest. */
   long startedMillis() {
+    if (pauses.isSlow() || steal.isSlow()) {
+      return Long.MAX_VALUE;
+    }
     return round < YOUNG_ROUNDS ? startedMillis : 0;
   }
 
@@ -108,18 +113,23 @@ final class Paces {
 
   /** Why this node should not lead these members, if it is slow beside them. */
   @Nullable String problem(List<String> members) {
-    if (pauses.isSlow() && count(members, Pace::quick) > members.size() / 2) {
-      return "Its node is paused much of the time, and others are not";
+    if ((pauses.isSlow() || steal.isSlow()) && areMost(members, Pace::quick)) {
+      return steal.isSlow()
+          ? "Its machine's host withholds much of its CPU time, and the others' do not"
+          : "Its node is paused much of the time, and others are not";
     }
     long own = writeNanos;
     Predicate<Pace> isQuicker = it -> it.writeNanos > 0 && it.writeNanos * SLOW_DISK_TIMES <= own;
-    return own >= SLOW_WRITE_NANOS && count(members, isQuicker) > members.size() / 2
-        ? SLOW_DISK
-        : null;
+    return own >= SLOW_WRITE_NANOS && areMost(members, isQuicker) ? SLOW_DISK : null;
   }
 
   private boolean isWarm() {
     return round >= COLD_ROUNDS || warmedUp.getAsBoolean();
+  }
+
+  /** Those that are down do not count: with a zone lost, the leaders have most need to move. */
+  private boolean areMost(List<String> members, Predicate<Pace> test) {
+    return count(members, test) > count(members, _ -> true) / 2;
   }
 
   private long count(List<String> peers, Predicate<Pace> test) {

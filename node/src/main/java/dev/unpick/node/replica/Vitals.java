@@ -11,6 +11,7 @@ public final class Vitals {
   private final Links links;
   private final Inbox.Rooms inboxes;
   private final PauseMeter pauses;
+  private final StealMeter steal = new StealMeter();
   final Paces paces;
   final HandBacks handBacks;
 
@@ -19,7 +20,7 @@ public final class Vitals {
     this.links = links;
     this.inboxes = inboxes;
     pauses = new PauseMeter(sharesCores);
-    paces = new Paces(pauses, ManagementFactory.getRuntimeMXBean().getStartTime());
+    paces = new Paces(pauses, steal, ManagementFactory.getRuntimeMXBean().getStartTime());
     handBacks = new HandBacks(paces::isColder);
     pauses.watchUntil(stopped);
     // Such nodes keep each other waiting for long, and would have many peers to ping.
@@ -30,11 +31,12 @@ public final class Vitals {
 
   /** Once a second, from one thread, with the quickest write to a log since the last time. */
   void keepUp(OptionalLong quickestWrite) {
+    steal.measure();
     paces.keepUp(quickestWrite);
     handBacks.endRound();
   }
 
-  /** When a node's process started, or 0 for long ago. */
+  /** When a node's process started, or 0 for long ago. A slow one counts as the youngest. */
   long startedMillis(String node) {
     return node.equals(links.self()) ? paces.startedMillis() : paces.startedMillis(node);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -13,8 +14,13 @@ class PacesTest {
 
   private final List<PauseMeter> meters =
       Stream.generate(() -> new PauseMeter(false)).limit(3).toList();
+  private final List<StealMeter> hosts = Stream.generate(StealMeter::new).limit(3).toList();
   private final List<Paces> nodes =
-      meters.stream().map(it -> new Paces(it, 1 + meters.indexOf(it))).toList();
+      IntStream.range(0, 3)
+          .mapToObj(it -> new Paces(meters.get(it), hosts.get(it), 1 + it))
+          .toList();
+  private final long[] ticks = new long[3];
+  private boolean lastIsDown;
   private final Paces own = nodes.getFirst();
 
   /** With each node's quickest write. 0 is for none. */
@@ -25,7 +31,9 @@ class PacesTest {
         nodes.get(node).keepUp(nanos == 0 ? OptionalLong.empty() : OptionalLong.of(nanos));
       }
       own.heard("1", nodes.get(1).own());
-      own.heard("2", nodes.get(2).own());
+      if (!lastIsDown) {
+        own.heard("2", nodes.get(2).own());
+      }
     }
   }
 
@@ -57,6 +65,70 @@ class PacesTest {
     pause(1, 200);
     rounds(1, 1, 1, 1);
     assertThat(own.problem(MEMBERS)).isNull();
+  }
+
+  @Test
+  void theOneFellowThatIsLeftIsEnoughToCompareWith() {
+    pause(1, 0);
+    pause(2, 0);
+    rounds(1, 1, 1, 1);
+    lastIsDown = true;
+    rounds(5, 50, 1, 1);
+    assertThat(own.problem(MEMBERS)).isEqualTo(Paces.SLOW_DISK);
+
+    pause(0, 200);
+    assertThat(own.problem(MEMBERS)).contains("paused");
+
+    pause(1, 200);
+    rounds(2, 1, 1, 1);
+    assertThat(own.problem(MEMBERS)).isNull();
+  }
+
+  @Test
+  void aNodeWhoseHostTakesHalfItsTimeIsSlowWithinFiveSeconds_evenOnceItHasLessToDo() {
+    pause(1, 0);
+    pause(2, 0);
+    rounds(1, 1, 1, 1);
+    spend(5, 50, 2);
+    spend(4, 42, 47);
+    assertThat(own.problem(MEMBERS)).contains("withholds");
+
+    spend(60, 15, 15);
+    assertThat(own.problem(MEMBERS)).contains("withholds");
+
+    spend(4, 15, 1);
+    assertThat(own.problem(MEMBERS)).isNull();
+  }
+
+  @Test
+  void oneBadSecondIsNoProblem_norIsAnIdleMachinesSteal() {
+    pause(1, 0);
+    pause(2, 0);
+    rounds(1, 1, 1, 1);
+    spend(5, 50, 2);
+    spend(1, 5, 95);
+    assertThat(own.problem(MEMBERS)).isNull();
+    spend(60, 2, 6);
+    assertThat(own.problem(MEMBERS)).isNull();
+  }
+
+  @Test
+  void aSlowNodeStandsLast() {
+    pause(1, 200);
+    rounds(1, 1, 1, 1);
+    assertThat(own.startedMillis("1")).isGreaterThan(own.startedMillis("2"));
+  }
+
+  /** Of the first node's machine, in hundredths of each second. */
+  private void spend(int seconds, int busy, int stolen) {
+    for (int second = 0; second < seconds; second++) {
+      ticks[0] += busy;
+      ticks[1] += 100 - busy - stolen;
+      ticks[2] += stolen;
+      hosts
+          .getFirst()
+          .measure("cpu  %d 0 0 %d 0 0 0 %d 0 0".formatted(ticks[0], ticks[1], ticks[2]));
+    }
   }
 
   private void pause(int node, int millis) {

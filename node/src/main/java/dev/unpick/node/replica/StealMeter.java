@@ -1,0 +1,70 @@
+package dev.unpick.node.replica;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+/**
+ * Measures what a virtual machine's host withholds of the CPU time that it wants. That comes in
+ * slices too short for the {@link PauseMeter}. The share does not fall when the node has less to
+ * do, so it does not take back leaders that it cannot carry. Only Linux tells.
+ */
+final class StealMeter {
+  private static final Path COUNTERS = Path.of("/proc/stat");
+  private static final int IDLE = 3;
+  private static final int IO_WAIT = 4;
+  private static final int STEAL = 7;
+
+  private static final double SLOW_SHARE = 0.4;
+  private static final double QUICK_SHARE = 0.25;
+  private static final double SMOOTHING = 3;
+
+  /** What an idle machine loses is the delay of its wake-ups, and says nothing of its capacity. */
+  private static final double LEAST_WANTED = 0.1;
+
+  private long[] last = {};
+  private volatile double share;
+  private volatile boolean slow;
+
+  /** Once a second, from one thread. */
+  void measure() {
+    try (Stream<String> lines = Files.lines(COUNTERS)) {
+      lines.findFirst().ifPresent(this::measure);
+    } catch (IOException | UncheckedIOException | NumberFormatException _) {
+      // Then nothing counts as withheld.
+    }
+  }
+
+  /** Takes the line with the totals of all cores. */
+  void measure(String totals) {
+    long[] now =
+        Arrays.stream(totals.split(" +", -1))
+            .skip(1)
+            .limit(STEAL + 1)
+            .mapToLong(Long::parseLong)
+            .toArray();
+    if (last.length > STEAL) {
+      long all = Arrays.stream(now).sum() - Arrays.stream(last).sum();
+      long wanted = all - (now[IDLE] - last[IDLE]) - (now[IO_WAIT] - last[IO_WAIT]);
+      double stolen =
+          wanted <= LEAST_WANTED * all ? 0 : (double) (now[STEAL] - last[STEAL]) / wanted;
+      double smoothed = Double.isNaN(share) ? stolen : share + (stolen - share) / SMOOTHING;
+      share = smoothed;
+      slow = smoothed >= (slow ? QUICK_SHARE : SLOW_SHARE);
+    } else {
+      share = Double.NaN; // Or a node that has just started would pass for quick on any host.
+    }
+    last = now;
+  }
+
+  boolean isSlow() {
+    return slow;
+  }
+
+  boolean isQuick() {
+    return share < QUICK_SHARE;
+  }
+}
