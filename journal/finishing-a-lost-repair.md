@@ -81,6 +81,17 @@ that had unblocked the agent. That agent's later actions were revoked and never 
 
 `why` stopped at "the earlier steps have expired" in seed 500042984146. A redo revises only what was lost, so the caller had only its first revision. The walk now goes on in the repairs that the redo has done again or finished.
 
+## Orders around a resume, drawn at random
+
+The simulator seldom gives orders about one plan before, during and after the lost time. So a one-off test drew 10,000 such sequences, some of them after the fixes, for a revocation, an amendment and a reinstatement, and compared each plan's state with the books.
+
+| It found | Now |
+|---|---|
+| A withheld reinstatement ended as `done` with its revocation still in force. Both histories had written it ahead, which the merge took for a conflict | That is no conflict |
+| A decision joined a kept plan that then turned out to be done, and was never carried out | After a resume nothing joins a kept plan until every partition has reported. The order can be given without that plan. Moving the decision to a new plan would have needed to know which orders came after the parting |
+| A kept plan had begun to publish. Its revocation was finished, and its decisions were not | It is published again whole, and its outside effects wait for an approval |
+| A kept plan of verdicts alone had begun to publish, and was shown as a plan, or could be discarded | A `history-lost` question says so. Nothing proves which plan it was. Writing each decision ahead would, at about 200 bytes of heap in every partition's leader, for good |
+
 ## A stop that is lost
 
 In seed 190548545654 a waiting revocation was stopped, and the coordinator lost the stop. Partitions report only that a repair is no longer open, so it was counted as ended, with its revocation taken to be in the log.

@@ -103,6 +103,46 @@ final class LostEndsTest {
     assertBothHold("a1b");
   }
 
+  @Test
+  void alsoOneThatBothHistoriesHaveWrittenAhead() {
+    shop.sell("bot", "P");
+    unpick.revoke("bot");
+    RepairView plan = unpick.order(new Control.Reinstate(unpick.author(), List.of("bot"), false));
+    shop.ledger.holdRepair(true);
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), 0L));
+    Group.Point point = shop.coordinator.point();
+    startPlanning("another");
+    shop.ledger.holdRepair(false);
+    unpick.advance(Duration.ofSeconds(2));
+    assertThat(unpick.show(plan).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
+
+    loseWhen(unpick, () -> true, point);
+
+    assertThat(inForce("bot")).isEmpty();
+    assertBothHold("a1bP");
+  }
+
+  @Test
+  void andTheDecisionsThatAreOnItsPlan() {
+    var sale = unpick.as("clerk").call(TillAndLedger.SELL, new TillAndLedger.Sale("ann", "x"));
+    RepairView plan = unpick.plan("bot");
+    var cancel = List.of(Ruling.Verdict.cancel(sale.action()));
+    unpick.order(new Control.Decide(unpick.author(), plan.id(), cancel));
+    unpick.settle();
+    Group.Point point = shop.coordinator.point();
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+
+    loseWhen(unpick, this::hasHeardOfAWriteAhead, point);
+
+    assertThat(unpick.show(plan).state()).isEqualTo(RepairView.State.DONE);
+    assertBothHold("ab");
+  }
+
+  private boolean hasHeardOfAWriteAhead() {
+    var log = new RevocationLog(new Staging(shop.ledger.store(), 0, 1));
+    return log.current().of("bot").pending() != null;
+  }
+
   /** Nothing else says which repairs the two histories share, if a whole leader is lost. */
   @Test
   void oneWhoseEndIsInTheLogIsNotPutInForceAgain() {

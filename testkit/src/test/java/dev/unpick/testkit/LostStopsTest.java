@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -148,6 +150,50 @@ final class LostStopsTest {
 
     assertThat(unpick.show(plan).state()).isEqualTo(RepairView.State.DISCARDED);
     assertBothHold("ab");
+  }
+
+  @Test
+  void nothingJoinsAPlanThatMayBeDone() {
+    RepairView plan = unpick.plan("bot");
+    RepairView other = unpick.plan("idler");
+    Group.Point point = shop.coordinator.point();
+    unpick.apply(plan);
+    var cancel = List.of(Ruling.Verdict.cancel(sale));
+
+    resumeUnheardFrom(point);
+    assertThatExceptionOfType(RefusedException.class)
+        .isThrownBy(() -> unpick.order(new Control.Decide(unpick.author(), plan.id(), cancel)))
+        .withMessageContaining("resume");
+    unpick.cluster().partitions().forEach(Group::start);
+    assertIs(plan, RepairView.State.DONE, "ab");
+
+    unpick.apply(unpick.order(new Control.Decide(unpick.author(), other.id(), cancel)));
+    assertBothHold("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPersonIsToldOfDecisionsThatMayBePartlyPublished(boolean discarded) {
+    RepairView plan = planCancelling();
+    Group.Point point = shop.coordinator.point();
+    apply(plan);
+    unpick.cluster().timeline().runUntil(this::isCancelled, Duration.ofSeconds(9));
+
+    resumeUnheardFrom(point);
+    if (discarded) {
+      stop(plan);
+    }
+    unpick.cluster().partitions().forEach(Group::start);
+    unpick.advance(Duration.ofSeconds(5));
+
+    assertThat(unpick.show(plan).questions())
+        .extracting(Question::kind)
+        .containsExactly(Question.Kind.HISTORY_LOST);
+    assertBothHold("1b");
+  }
+
+  private boolean isCancelled() {
+    return new Archive(shop.till.store()).revised(sale.position()) != null;
   }
 
   @Test

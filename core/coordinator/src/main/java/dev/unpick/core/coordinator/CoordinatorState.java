@@ -41,6 +41,9 @@ final class CoordinatorState {
   /** That of the last resume which is among the {@link #losses}. */
   long lineage;
 
+  /** The last repair that this resume has kept, until every partition has reported. Then 0. */
+  long unconfirmedThrough;
+
   /** It rises whenever any group turns out to have lost some of its history. */
   long losses;
 

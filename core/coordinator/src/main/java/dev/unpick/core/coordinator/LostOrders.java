@@ -92,9 +92,11 @@ final class LostOrders {
    */
   boolean takeOverNumbers(LeaderTerms.Issued common) {
     Directive.Standing theirs = footing.standing();
-    boolean published =
-        theirs.lastDone() > repairStore.coordinatorState().lastDone
-            || report.drafts().stream().anyMatch(Report.Progress::applying);
+    boolean wasPublishing = report.drafts().stream().anyMatch(Report.Progress::applying);
+    boolean published = wasPublishing || theirs.lastDone() > repairStore.coordinatorState().lastDone;
+    if (wasPublishing) {
+      theirs.openRepairs().stream().filter(id -> id <= common.lastRepair()).forEach(id -> warnOfDecisions(repairStore.findOrThrow(id)));
+    }
     report.withheld().forEach(id -> keepWithheld(id, common));
     letGo.addAll(
         repairStore.active(
@@ -164,6 +166,15 @@ final class LostOrders {
     }
   }
 
+  /** Verdicts are not written ahead, so nothing says which open repair had its turn there. */
+  private void warnOfDecisions(Repair repair) {
+    if (repair.verdicts() > 0 && Set.of(Phase.PLAN, Phase.DISCARDED).contains(repair.phase())) {
+      String note =
+          "Repair %d may have published some of its decisions or amendments in the lost time. See `repair effects %1$d`, and give them again or amend those actions".formatted(repair.id);
+      repairStore.questions().add(LossQuestions.of(repair.id), null, note, now);
+    }
+  }
+
   private void endIfOnlyDiscardedHere(long id, LeaderTerms.Issued common) {
     Directive.Standing theirs = footing.standing();
     if (id <= Math.min(common.lastRepair(), footing.obeyed().mark())
@@ -211,6 +222,10 @@ final class LostOrders {
     Repair repair = repairStore.findOrThrow(cut.repair());
     if (repair.createdMicros == cut.createdMicros() && !repair.phase().isPublished()) {
       repair.mayHaveRunBefore = true;
+      if (repair.phase() == Phase.PLAN && repair.verdicts() > 0) {
+        repair.approved.allowNoMore();
+        repairStore.approve(repair); // The log has none of its verdicts, so it publishes again.
+      }
       countAsEnded(repair);
     } else {
       notePublished(repairStore, repair, now);

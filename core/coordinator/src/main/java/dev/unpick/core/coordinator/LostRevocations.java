@@ -146,7 +146,7 @@ final class LostRevocations {
               finished.add(requireNonNull(Cut.of(before)));
             }
             PrincipalState next = settled(lost);
-            states.put(name, own.equals(settled(before)) ? next : stricter(own, next));
+            states.put(name, own.equals(settled(before)) || bothWroteAhead(own, before, lost) ? next : stricter(own, next));
             cutShort.put(name, next.equals(lost) ? null : Cut.of(lost));
           }
         }
@@ -183,6 +183,11 @@ final class LostRevocations {
             || Objects.equals(Cut.of(state), Cut.of(log.current().of(state.principal())))
         ? state
         : state.with(pending.inForce());
+  }
+
+  /** For one repair, from the same state. That is no conflict. */
+  private static boolean bothWroteAhead(PrincipalState own, PrincipalState before, PrincipalState lost) {
+    return Objects.equals(Cut.of(own), Cut.of(lost)) && own.with(own.inForce()).equals(before);
   }
 
   /** Both histories have had their own orders about one principal. */

@@ -105,6 +105,7 @@ final class ReportValidator {
     // The partitions that could show what is lost may be down.
     if (lineage > repairStore.coordinatorState().lineage) {
       repairStore.amend().lineage = lineage;
+      repairStore.amend().unconfirmedThrough = repairStore.coordinatorState().lastRepair;
       repairStore.amend().losses++;
     }
   }
@@ -154,6 +155,9 @@ final class ReportValidator {
 
   /** Call it in each step. No leader of those partitions has obeyed a directive since its loss. */
   void heedLosses(long now) {
+    if (repairStore.coordinatorState().unconfirmedThrough != 0 && reports.hasHeardAll()) {
+      repairStore.amend().unconfirmedThrough = 0;
+    }
     Repair open = repairStore.applying();
     List<LossReports.Loss> due = lossReports.takeDue(open != null && open.redo != null, now);
     if (due.isEmpty()) {
