@@ -561,3 +561,11 @@ Both ended `lab/upgrade/run` with no verdict, while the earlier release still ra
 |---|---|
 | Under 0.6.0 another repair changed the last plan, its approval lapsed, and the script waited for an hour | It reads the plan and approves again. It still fails if nothing is in flight at the kill |
 | Under 0.4.0 a reinstatement was done before its stop arrived (seeds 11470135 and 1863529830) | It revokes the agent again, and tries up to three times. It still fails if no repair was stopped |
+
+## A draft from before the loss
+
+Seeds 432147908927 and 37595231966 (the second of `--losses`) failed `LossesAreTold`: a reader of a lost write was "replayed without it". The check was wrong.
+In both, the source still had its lost writes when it told the reader of the repaired value (3 at 0.7 s, and 2 at 1.4 s). The reader's draft was only published later, when the loss ended its epoch.
+The promise is that nobody is replayed unasked because a write has gone. Had that draft been published a moment sooner, the check would have taken its values as the ones to keep.
+
+It now does so whenever the source's own messages from before the loss gave those values for that point. Any other value fails as before, and so does a later replay that leaves the drafted one.

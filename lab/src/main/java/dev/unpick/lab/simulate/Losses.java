@@ -2,6 +2,8 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.core.coordinator.CoordinatorArchive;
 import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
@@ -17,6 +19,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.oracle.LostHistory;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,6 +50,11 @@ final class Losses implements Checker, LostHistory {
 
   /** What these commit is the end of their survivor's log. */
   private final Set<Integer> halted = new HashSet<>();
+
+  private record Sent(int to, Frame.Packet packet) {}
+
+  private final Map<Integer, List<Sent>> sent = new HashMap<>();
+  private final Map<Integer, List<Sent>> sentBeforeLoss = new HashMap<>();
 
   final LostRevisions revisions = new LostRevisions();
   private final Supplier<Store> coordinator;
@@ -79,6 +87,19 @@ final class Losses implements Checker, LostHistory {
   @Override
   public void sent(int from, int to, Envelope envelope) {
     halted.remove(from);
+    for (Frame frame : envelope.frames()) {
+      if (frame instanceof Frame.Packet it && it.epoch() != 0 && it.epoch() != Outbox.LINK) {
+        sent.computeIfAbsent(from, _ -> new ArrayList<>()).add(new Sent(to, it));
+      }
+    }
+  }
+
+  /** The repair packets that one partition had sent another before its last loss. */
+  List<Frame.Packet> toldBefore(int from, int to) {
+    return sentBeforeLoss.getOrDefault(from, List.of()).stream()
+        .filter(it -> it.to == to)
+        .map(Sent::packet)
+        .toList();
   }
 
   private void note(int partition, Revised action) {
@@ -99,6 +120,7 @@ final class Losses implements Checker, LostHistory {
   @Override
   public void wentBack(int group, long lastClock) {
     resumed.add(group);
+    sentBeforeLoss.put(group, List.copyOf(sent.getOrDefault(group, List.of())));
     halted.add(group);
     lastKept.merge(group, lastClock, Math::min);
     firstSince.remove(group);

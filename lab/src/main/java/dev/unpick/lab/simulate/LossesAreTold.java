@@ -1,10 +1,14 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.replay.Message;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Question;
+import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
@@ -25,7 +29,11 @@ import java.util.TreeSet;
  * action that had looked up a lost write is replayed without it, unasked.
  */
 final class LossesAreTold implements Checker {
-  private record LookUp(ActionId reader, Reads.Remote read, long lostCells) {}
+  /**
+   * @param told the repair packets that its source had sent to its partition before the loss
+   */
+  private record LookUp(
+      ActionId reader, Reads.Remote read, long lostCells, List<Frame.Packet> told) {}
 
   private final Losses losses;
   private final Replicas replicas;
@@ -67,7 +75,8 @@ final class LossesAreTold implements Checker {
           long cells = read.partition() == source ? losses.cellsBehind(read) : 0;
           if (cells != 0) {
             var id = new ActionId(partition, reader.action().position());
-            lookUps.add(new LookUp(id, read, cells & nowDifferent(read)));
+            var told = losses.toldBefore(source, partition);
+            lookUps.add(new LookUp(id, read, cells & nowDifferent(read), told));
           }
         }
       }
@@ -94,9 +103,51 @@ final class LossesAreTold implements Checker {
         var id = new ActionId(partition, reader.action().position());
         lookUps.removeIf(
             it -> it.reader.equals(id) && wasMadeUpFor(it, reader.standing().repair()));
+        lookUps.replaceAll(it -> it.reader.equals(id) ? asDraftedBefore(reader, it) : it);
         lookUps.stream().filter(it -> it.reader.equals(id)).forEach(it -> check(reader, it));
       }
     }
+  }
+
+  /**
+   * An epoch that the loss cuts short publishes its drafts. One may have rerun the reader on what
+   * its source said while it still had the lost writes. From then on, that is what it has seen.
+   */
+  private static LookUp asDraftedBefore(Revised reader, LookUp was) {
+    for (Reads.Remote read : reader.current().reads().uncited().remotes()) {
+      long changed = read.values().differences(was.read.values()) & read.mask() & was.lostCells;
+      if (changed != 0
+          && read.partition() == was.read.partition()
+          && read.row().equals(was.read.row())
+          && (changed & ~toldCells(read, was.told)) == 0) {
+        return new LookUp(was.reader, read, was.lostCells & read.mask(), was.told);
+      }
+    }
+    return was;
+  }
+
+  /** Those for which some packets gave the values that a read has, at its point. */
+  private static long toldCells(Reads.Remote read, List<Frame.Packet> told) {
+    long cells = 0;
+    for (Frame.Packet packet : told) {
+      for (var in = new Decoder(packet.messages()); in.hasMore(); ) {
+        cells |=
+            switch (Message.CODEC.reader().apply(in)) {
+              case Message.Notice it
+                  when covers(read, it.row(), it.position(), it.until())
+                      && read.values().get(it.cell()).equals(it.value()) ->
+                  Cells.bit(it.cell());
+              case Message.Answer it when covers(read, it.row(), it.point(), it.until()) ->
+                  it.cells() & ~it.values().differences(read.values());
+              default -> 0;
+            };
+      }
+    }
+    return cells;
+  }
+
+  private static boolean covers(Reads.Remote read, RowRef row, Position from, Position until) {
+    return read.row().equals(row) && !read.point().isBefore(from) && !until.isBefore(read.point());
   }
 
   private void check(Revised reader, LookUp was) {

@@ -93,9 +93,12 @@ final class LostOrders {
   boolean takeOverNumbers(LeaderTerms.Issued common) {
     Directive.Standing theirs = footing.standing();
     boolean wasPublishing = report.drafts().stream().anyMatch(Report.Progress::applying);
-    boolean published = wasPublishing || theirs.lastDone() > repairStore.coordinatorState().lastDone;
+    boolean published =
+        wasPublishing || theirs.lastDone() > repairStore.coordinatorState().lastDone;
     if (wasPublishing) {
-      theirs.openRepairs().stream().filter(id -> id <= common.lastRepair()).forEach(id -> warnOfDecisions(repairStore.findOrThrow(id)));
+      theirs.openRepairs().stream()
+          .filter(id -> id <= common.lastRepair())
+          .forEach(id -> warnOfDecisions(repairStore.findOrThrow(id)));
     }
     report.withheld().forEach(id -> keepWithheld(id, common));
     letGo.addAll(
@@ -170,7 +173,8 @@ final class LostOrders {
   private void warnOfDecisions(Repair repair) {
     if (repair.verdicts() > 0 && Set.of(Phase.PLAN, Phase.DISCARDED).contains(repair.phase())) {
       String note =
-          "Repair %d may have published some of its decisions or amendments in the lost time. See `repair effects %1$d`, and give them again or amend those actions".formatted(repair.id);
+          "Repair %d may have published some of its decisions or amendments in the lost time. See `repair effects %1$d`, and give them again or amend those actions"
+              .formatted(repair.id);
       repairStore.questions().add(LossQuestions.of(repair.id), null, note, now);
     }
   }

@@ -146,7 +146,11 @@ final class LostRevocations {
               finished.add(requireNonNull(Cut.of(before)));
             }
             PrincipalState next = settled(lost);
-            states.put(name, own.equals(settled(before)) || bothWroteAhead(own, before, lost) ? next : stricter(own, next));
+            states.put(
+                name,
+                own.equals(settled(before)) || bothWroteAhead(own, before, lost)
+                    ? next
+                    : stricter(own, next));
             cutShort.put(name, next.equals(lost) ? null : Cut.of(lost));
           }
         }
@@ -186,7 +190,8 @@ final class LostRevocations {
   }
 
   /** For one repair, from the same state. That is no conflict. */
-  private static boolean bothWroteAhead(PrincipalState own, PrincipalState before, PrincipalState lost) {
+  private static boolean bothWroteAhead(
+      PrincipalState own, PrincipalState before, PrincipalState lost) {
     return Objects.equals(Cut.of(own), Cut.of(lost)) && own.with(own.inForce()).equals(before);
   }
 

@@ -162,7 +162,8 @@ final class VerdictOrders {
     require(
         id > repairStore.coordinatorState().unconfirmedThrough,
         Problem.CONFLICT,
-        "Plan %d may have been applied in the time that a resume has lost. Wait until every partition has reported, or give this order without that plan".formatted(id));
+        "Plan %d may have been applied in the time that a resume has lost. Wait until every partition has reported, or give this order without that plan"
+            .formatted(id));
     return plan;
   }
 
