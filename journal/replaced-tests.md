@@ -569,3 +569,8 @@ In both, the source still had its lost writes when it told the reader of the rep
 The promise is that nobody is replayed unasked because a write has gone. Had that draft been published a moment sooner, the check would have taken its values as the ones to keep.
 
 It now does so whenever the source's own messages from before the loss gave those values for that point. Any other value fails as before, and so does a later replay that leaves the drafted one.
+
+## An order that one partition refuses
+
+The simulator's desk took every member of a group for left once its order was answered. In seed 432147914974 a repair closed one question just then, and the answer said so: one decided, four remaining, and that partition's refusal.
+After such an answer the desk now counts only the members that have its word, and fails if those are fewer than the answer says. The others are no longer excused from the check of the receivers.

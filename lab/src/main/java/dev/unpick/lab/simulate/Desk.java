@@ -2,9 +2,12 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.core.outbox.EffectView;
+import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
@@ -157,10 +160,31 @@ final class Desk {
                   paging -> inspector.decisions(new DecisionFilter(null, group.id(), null), paging))
               : List.of();
       orders.note(viewer.caller(), order);
-      if (patiently(() -> inspector.decide(order)) != null) {
-        members.forEach(left);
+      Decided decided = patiently(() -> inspector.decide(order));
+      if (decided != null) {
+        (decided.refusal() == null ? members : takenOf(members, reason, decided)).forEach(left);
       }
     }
+  }
+
+  /** A partition has refused its part of an order. As many as the answer counts have the word. */
+  private List<Decision> takenOf(List<Decision> members, String reason, Decided answer) {
+    List<Decision> taken = members.stream().filter(it -> hasWord(it, reason)).toList();
+    if (taken.size() < answer.count()) {
+      throw new Violation(EffectsHappenOnce.class, answer + " has left only " + taken);
+    }
+    return taken;
+  }
+
+  private boolean hasWord(Decision question, String reason) {
+    EffectId id = EffectId.parse(question.id());
+    int partition = id.action().partition();
+    var views =
+        Outbox.reading(cluster.group(partition).store(), cluster.catalog(), partition).views();
+    EffectView listed = views.find(question.repair(), id);
+    return listed == null
+        ? views.awaiting(id) == null
+        : listed.decisions().stream().anyMatch(word -> word.reason().equals(reason));
   }
 
   private @Nullable DecisionOrder answer(
