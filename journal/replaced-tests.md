@@ -574,3 +574,8 @@ It now does so whenever the source's own messages from before the loss gave thos
 
 The simulator's desk took every member of a group for left once its order was answered. In seed 432147914974 a repair closed one question just then, and the answer said so: one decided, four remaining, and that partition's refusal.
 After such an answer the desk now counts only the members that have its word, and fails if those are fewer than the answer says. The others are no longer excused from the check of the receivers.
+
+## A revoked agent's write at the switch
+
+`switch_unserved` counted a write whose attempt the switch had cut off, and whose next attempt met its agent's block. The client then rightly says that it may have been saved.
+The run revokes agents just before the switch, and their writes are meant to be refused. Those are now counted apart, as `switch_revoked_in_doubt`. A write whose client gives up fails the run as before.

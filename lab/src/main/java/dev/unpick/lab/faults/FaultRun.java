@@ -173,7 +173,8 @@ final class FaultRun implements AutoCloseable {
       figures
           .put("switch_rate", load.latencies().writesPerSecond(span))
           .put("switch_longest_write_ms", load.latencies().percentileMillis(span, 100))
-          .error("switch_unserved", load.unserved());
+          .put("switch_revoked_in_doubt", load.revokedInDoubt())
+          .error("switch_unserved", load.unserved() - load.revokedInDoubt());
     }
   }
 

@@ -16,5 +16,10 @@ public interface Gateway {
   record Saved(ActionId action) implements Result {}
 
   /** With a retryable problem, the client gave up, and the write may or may not have been saved. */
-  record Refused(Problem problem, String detail) implements Result {}
+  record Refused(Problem problem, String detail) implements Result {
+    /** An attempt was cut off, and the next met a block, which says nothing of the first. */
+    boolean isRevokedInDoubt() {
+      return problem == Problem.UNAVAILABLE && detail.contains(" is revoked. The write may have");
+    }
+  }
 }

@@ -28,6 +28,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final Acknowledgements acknowledgements;
   private final Latencies latencies = new Latencies();
   private final Map<Problem, LongAdder> refusals = new ConcurrentHashMap<>();
+  private final LongAdder revokedInDoubt = new LongAdder();
   private final int mostInFlight;
   private final Semaphore inFlight;
   private final List<Thread> senders = new ArrayList<>();
@@ -110,6 +111,11 @@ public final class LoadGenerator implements AutoCloseable {
         .sum();
   }
 
+  /** Those of the unserved whose client did not give up, but was told that it is revoked. */
+  public long revokedInDoubt() {
+    return revokedInDoubt.sum();
+  }
+
   /** Stops sending at once, and waits for nothing. */
   public void abandon() {
     endMicros = 0;
@@ -161,8 +167,12 @@ public final class LoadGenerator implements AutoCloseable {
   private void record(long request, long dueMicros, Task task, Gateway.Result outcome) {
     switch (outcome) {
       case Gateway.Saved saved -> acknowledgements.acknowledge(request, saved.action());
-      case Gateway.Refused refused ->
-          refusals.computeIfAbsent(refused.problem(), _ -> new LongAdder()).increment();
+      case Gateway.Refused refused -> {
+        refusals.computeIfAbsent(refused.problem(), _ -> new LongAdder()).increment();
+        if (refused.isRevokedInDoubt()) {
+          revokedInDoubt.increment();
+        }
+      }
     }
     long now = Span.nowMicros();
     latencies.record(dueMicros, now, task.nearDamage(), outcome);

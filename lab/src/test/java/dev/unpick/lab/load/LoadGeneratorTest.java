@@ -86,6 +86,17 @@ class LoadGeneratorTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"bot is revoked, 1", "No leader answered, 0"})
+  void aBlockAfterAnAttemptThatWasCutOffIsCountedApart(String last, long revoked) {
+    var refused =
+        CompletableFuture.<Gateway.Result>completedFuture(
+            new Gateway.Refused(Problem.UNAVAILABLE, last + ". The write may have been saved"));
+
+    assertThat(play((_, key) -> key.equals("test.7") ? refused : save(key)).revokedInDoubt())
+        .isEqualTo(revoked);
+  }
+
+  @ParameterizedTest
   @CsvSource({"UNAVAILABLE, 1", "OVERLOADED, 1", "UNDER_REPAIR, 0", "REJECTED, 0"})
   void aWriteIsUnservedIfItsClientGaveUpAndNoRepairHeldItsRow(Problem problem, long unserved) {
     var refused =
