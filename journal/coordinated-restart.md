@@ -54,7 +54,7 @@ On the way we found that the machine which converts a store passed only some of 
 It met an open plan, a repair and a killed coordinator. The oracle found no wrong value, lost write or repeated effect in 230,000 actions.
 But the run failed both limits: one write waited 13.5 s, and two ended as `unavailable`. The nodes had leaders again 5.5 s after they stopped, and the rest of the wait was not traced.
 A second run, which printed each refusal, waited at most 7.9 s, was as clean in 193,000 actions, and failed for one `unavailable`. That was a revoked agent's write.
-An attempt had been cut off, and a block says nothing of an earlier attempt, so the client rightly reports that the write may have been saved. `switch_unserved` counts it as a failure, and has been left so.
+An attempt had been cut off, and a block says nothing of an earlier attempt, so the client rightly reports that the write may have been saved. `switch_unserved` counted it as a failure, and [now counts it apart](replaced-tests.md#a-revoked-agents-write-at-the-switch).
 
 `lab bench upgrade` now measures it in one command. It has run twice, with `--shape compact --scale 0.1`, on eight cores that other work also filled.
 
@@ -65,4 +65,12 @@ An attempt had been cut off, and a block says nothing of an earlier attempt, so 
 
 In the second the check itself overloaded the cores for 100 s, although it runs at `nice 4`. The twelve were given up then, after 90 s, while the median was a second. Why those were passed over for so long was not traced. By reading, a client puts a request that is refused again behind all others that wait, and sends new ones first.
 After the switch, cold nodes served under 5,000 a second for six more seconds, and had nothing to spare for the backlog. So an upgrade needs idle cores, and the manual says so. The oracle found nothing wrong in either.
-The run at 25,000 writes a second on a quiet machine is still to be made.
+
+With the default shape and scale, 25,000 writes a second and 32 cores, one run each:
+
+| Commit | The host | The upgrade took | Longest write | Unserved |
+|---|---|---|---|---|
+| 6ae8ab9bd | Crowded: its cores waited for over a quarter of the time | 100 s | **22.4 s** | None |
+| 78c04c3da | Quiet | 40 s | 3.7 s | None |
+
+So the target is met where cores are free. We did not change the order of a client's retries. Sending the oldest first would bound the longest wait in an overload, but many refusals are about one row or one principal, and those would then take every probe.
