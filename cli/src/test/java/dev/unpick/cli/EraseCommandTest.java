@@ -23,6 +23,18 @@ class EraseCommandTest extends InProcessCafe {
   }
 
   @Test
+  void aCheckNamesTheRepairsThatMayStillOweSomething() throws Exception {
+    try (var _ = start("n1");
+        var _ = start("n2")) {
+      String[] check = {"erase", "cafe", "ann", "--check", "--reason=Asked"};
+      assertThat(repeat(check).toString()).doesNotContain("Unfinished");
+
+      exits(0, "revoke", "bot", "--since=1h", "--reason=Wrong");
+      assertThat(repeat(check).toString()).contains("Unfinished: repair 1.");
+    }
+  }
+
+  @Test
   void keysFromAFileAreErasedOnRecord_andAgainAfterARestore() throws Exception {
     String at;
     try (var _ = start("n1");

@@ -6,6 +6,7 @@ import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.ReasonOption;
 import dev.unpick.client.wire.Erasures;
+import dev.unpick.model.view.Backlogs;
 import dev.unpick.model.view.Erasure;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
@@ -48,7 +49,9 @@ public final class EraseCommand extends ConnectedCommand {
   @Mixin private KeyFile file = new KeyFile();
   @Mixin private ReasonOption reason = new ReasonOption();
 
-  @Option(names = "--check", description = "Only print the keys, as they were read.")
+  @Option(
+      names = "--check",
+      description = "Only print the keys as they were read, and what is unfinished.")
   private boolean checkOnly;
 
   record Shown(Erasure erasure) implements Judged {
@@ -70,6 +73,7 @@ public final class EraseCommand extends ConnectedCommand {
     }
     var order =
         new Erasures.Erase(List.of(places.split(",", -1)), List.copyOf(keys), reason.text());
+    warnOfWhatIsOwed(terminal, connection.inspector().backlogs());
     if (checkOnly) {
       keys.forEach(terminal::say);
       return order;
@@ -83,6 +87,24 @@ public final class EraseCommand extends ConnectedCommand {
       erasure = one(erasure.id(), await(connection.operator().erasures(erasure.id() + 1, 1)));
     }
     return show(terminal, erasure);
+  }
+
+  private static void warnOfWhatIsOwed(Terminal terminal, Backlogs backlogs) {
+    var open = new ArrayList<String>();
+    backlogs.repairs().stream()
+        .filter(it -> it.waitsFor() != Backlogs.Wait.ANSWER)
+        .map(it -> "repair " + it.id())
+        .distinct()
+        .forEach(open::add);
+    long decisions = backlogs.partitions().stream().mapToLong(it -> it.decisions().count()).sum();
+    if (decisions > 0) {
+      open.add(Words.count(decisions, "decision"));
+    }
+    if (!open.isEmpty()) {
+      terminal.warn(
+          "Unfinished: %s. A refund or correction that is still due to an erased key is never sent. `unpick repair cost ID` then shows its money as left undone."
+              .formatted(Words.some(open)));
+    }
   }
 
   private static Erasure one(long id, Erasures.Listing listing) {
