@@ -73,4 +73,9 @@ Three nodes with 121 groups and 5,000 writes a second, on eight busy cores, one 
 | Shares one core with 30 busy loops | It fell behind as in the large run, and the third served 2,000 writes a second at a p99 of 3.6 s. All 40 had left after 18 s, and then all writes were served at 95 ms |
 | Shares one core with two | They stayed, and writes had a p99 of 0.3 s |
 
+Later the machine was so full that both nodes paused. All leaders then went from one to the other and back, since whichever led nothing looked quick. The same could follow a failover that gave one healthy node too many.
+So beside one last fellow, a node that pauses now keeps its own groups for 15 s more, and the first two rows would take that much longer for those. Steal does not depend on the load, and moves them all at once.
+
+The 18 s are probably the starved node's surveys, which time out after a second. [A handover without one](patches/hand-over-without-a-survey.patch) took 8, 14 and 22 s in three of six runs on that full machine, and 24 s or more in the rest. That shows nothing, so it was not kept.
+
 Steal itself cannot be made here, so only `PacesTest` has it, with that run's counts. **A wrong guess** was that the idle node had lost its leaders too.

@@ -15,6 +15,9 @@ final class Balancer {
    */
   static final int PRESSED_ROUNDS = 60;
 
+  /** A node that only had too much to do is quick again by then. */
+  static final int RELIEF_ROUNDS = 15;
+
   private static final long MAX_LAG_ENTRIES = 200;
 
   /** How much a leader has to do. */
@@ -27,6 +30,7 @@ final class Balancer {
 
   private final HandBacks handBacks;
   private int fitRounds;
+  private int pausedRounds;
   private int removedRounds;
 
   Balancer(HandBacks handBacks) {
@@ -39,6 +43,7 @@ final class Balancer {
     if (!leads) {
       fitRounds = 0;
     }
+    pausedRounds = leads && Paces.PAUSED.equals(own.problem()) ? pausedRounds + 1 : 0;
     return leads && (own.problem() != null || !own.node().equals(preferred));
   }
 
@@ -46,7 +51,10 @@ final class Balancer {
       ReplicaStatus own, String preferred, List<ReplicaStatus> all, Load load) {
     boolean preferredIsFit =
         all.stream().anyMatch(other -> other.node().equals(preferred) && isFit(other, own));
-    boolean mustLeave = own.problem() != null && bestSuccessor(own, all).isPresent();
+    boolean mustLeave =
+        own.problem() != null
+            && !awaitsRelief(own, preferred, all)
+            && bestSuccessor(own, all).isPresent();
     fitRounds = preferredIsFit || mustLeave ? fitRounds + 1 : 0;
     if (fitRounds < (mustLeave ? 2 : load == Load.PRESSED ? PRESSED_ROUNDS : FIT_ROUNDS)
         || (!mustLeave && load != Load.IDLE && !handBacks.admit(preferred))) {
@@ -54,6 +62,17 @@ final class Balancer {
     }
     fitRounds = 0;
     return preferredIsFit ? Optional.of(preferred) : bestSuccessor(own, all);
+  }
+
+  /**
+   * Beside one last fellow, a node may pause only because it has taken over too many groups, and
+   * that fellow would then get them all. So it first gives up only those.
+   */
+  private boolean awaitsRelief(ReplicaStatus own, String preferred, List<ReplicaStatus> all) {
+    return pausedRounds > 0
+        && pausedRounds < RELIEF_ROUNDS
+        && own.node().equals(preferred)
+        && all.stream().filter(other -> isFit(other, own)).count() == 1;
   }
 
   /** It takes two rounds in a row. */

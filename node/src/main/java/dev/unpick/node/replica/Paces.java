@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * no leader. Thread-safe.
  */
 final class Paces {
+  static final String PAUSED = "Its node is paused much of the time, and others are not";
   static final String SLOW_DISK = "Its disk is much slower than the other replicas'";
 
   /** On a busy machine the warm-up may never end. */
@@ -116,7 +117,7 @@ final class Paces {
     if ((pauses.isSlow() || steal.isSlow()) && areMost(members, Pace::quick)) {
       return steal.isSlow()
           ? "Its machine's host withholds much of its CPU time, and the others' do not"
-          : "Its node is paused much of the time, and others are not";
+          : PAUSED;
     }
     long own = writeNanos;
     Predicate<Pace> isQuicker = it -> it.writeNanos > 0 && it.writeNanos * SLOW_DISK_TIMES <= own;

@@ -25,6 +25,27 @@ class BalancerTest {
     assertThat(handedBackByRound(Load.IDLE)).containsExactly(0, 0, 0, 0, 20);
   }
 
+  @Test
+  void besideOneLastFellowAPausedNodeFirstGivesUpOnlyWhatItHasTakenOver() {
+    assertThat(roundsWhilePaused("lost", "a")).isEqualTo(2);
+    assertThat(roundsWhilePaused("b", "a")).isEqualTo(Balancer.RELIEF_ROUNDS + 1);
+    assertThat(roundsWhilePaused("b", "a", "c")).isEqualTo(2);
+  }
+
+  private static int roundsWhilePaused(String preferred, String... fellows) {
+    var balancer = new Balancer(new HandBacks(_ -> false));
+    ReplicaStatus own = status("b", State.LEADER, Paces.PAUSED);
+    List<ReplicaStatus> all =
+        Stream.of(fellows).map(it -> status(it, State.FOLLOWER, null)).toList();
+    int rounds = 1;
+    while (rounds < 100
+        && balancer.isRestless(own, preferred)
+        && balancer.successor(own, preferred, all, Load.PRESSED).isEmpty()) {
+      rounds++;
+    }
+    return rounds;
+  }
+
   /** Of twenty groups, to a node that is warm from the seventh round on. */
   private static List<Integer> handedBackByRound(Load load) {
     var cold = new AtomicBoolean();
@@ -56,6 +77,7 @@ class BalancerTest {
   }
 
   private static ReplicaStatus status(String node, State state, @Nullable String problem) {
-    return new ReplicaStatus(1, node, state, "b", 2, 9, 9, List.of("a", "b"), 0, problem, 0, false);
+    return new ReplicaStatus(
+        1, node, state, "b", 2, 9, 9, List.of("a", "b", "c"), 0, problem, 0, false);
   }
 }
