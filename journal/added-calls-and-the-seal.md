@@ -43,9 +43,25 @@ Two more holes showed on paper.
 The first version went back to the seal as soon as no added call waited. An endless loop that adds a call in each round then never ended: unsealed, the loop outruns its replay, so none waits, and the rounds
 had no time to switch the value that caused the calls. A stall now lasts until none has been seen for two seconds. `aRepairEndsThoughItAddsACallInEachRoundOfAnEndlessLoop` holds that.
 
+## After a deployment in the outage
+
+Following lanes keeps the guard from stopping a call ahead only while the code is that of the reach. In seed 432147916242 an absent service came back with a release that calls another handler, whose field had switched.
+The guard held those calls, rightly. Then the replay added calls behind them, so the seal let them in as they had been sent, and the field showed a wrong value for 70 ms.
+
+Such a call now waits until the frontier has passed its parent, which needs no call to run. It then runs with its final input. `DeployedInAnOutageTest.ifItIsAheadOfACallThatTheReplayAdds_itWaitsForItsFinalInput` saw 51 between 1 and 1.
+
+**That leaves a call which also reads a wrong value.** It still runs, and what it writes shows until the repair's switch. `andForWhatItReads` is expected to fail. These were argued, and not built:
+
+| Option | |
+|---|---|
+| Go on refusing it | The seal waits for the call, and the call for the switch. Rounds do not help, since they hold all that its lane can reach |
+| Switch what it reads first | Those cells then show a value without the added call, which is the fault that this page began with. It would also have to be done in other partitions |
+| Record it as withdrawn, and let the replay run it | No value in between. But a redo after a loss would not know that it is owed, and could lose the call for good |
+| Keep a release from becoming active until the repair ends | A deployment may be what ends the outage |
+
 ## Left
 
-No wrong value, but two waits. Both were argued, and only running the added call live would end them.
+Beside that, two waits. Both were argued, and only running the added call live would end them.
 
 - The hold is by field, under every key. Code that declares nothing holds all that it can call.
 - If an endless loop adds a call in every round, because of a value that those calls can reach, the repair stays open while the loop runs.

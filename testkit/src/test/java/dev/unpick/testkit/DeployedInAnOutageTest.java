@@ -13,12 +13,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.testkit.ShopAndBank.In;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -111,5 +118,66 @@ final class DeployedInAnOutageTest {
     orders.release();
     unpick.finish(repair);
     assertThat(unpick.get(VISITS, "a")).isEqualTo(1);
+  }
+
+  /** The bank's new code makes a call, and in the replay another behind it. */
+  private Set<Long> visitsWhileTheReplayAddsCalls(Handler<In> callee) {
+    Handler<In> twice =
+        Handler.of(
+            SEIZE,
+            2,
+            (it, in) -> {
+              long limit = it.row(ACCOUNTS, in.key()).get(LIMIT);
+              it.call("first", VISIT, new In(in.key(), 1 + limit));
+              if (limit == 0) {
+                it.call("second", VISIT, new In(in.key(), 1));
+              }
+            });
+    Group bank = cluster.group(BANK);
+    bank.stop(0);
+    RepairView repair = unpick.startRevoking("bot");
+    cluster.timeline().runFor(Duration.ofSeconds(3));
+    cluster.deploy(catalog(shop().handler(callee), bank().handler(twice.calls(VISIT))));
+    cluster.group(1).restart();
+    bank.holdRepair(true);
+    bank.start();
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+
+    var seen = new TreeSet<Long>();
+    for (int step = 0; step < 500; step++) {
+      bank.holdRepair(step < 10);
+      String input = Json.write(new In("a", 0));
+      bank.submit(
+          new Command.Invoke(Caller.of("ann"), "s" + step, SEIZE.name(), input, List.of()),
+          _ -> {});
+      cluster.timeline().runFor(Duration.ofMillis(2));
+      seen.add(unpick.get(VISITS, "a"));
+    }
+    unpick.finish(repair);
+    assertThat(unpick.get(VISITS, "a")).isEqualTo(1);
+    return seen;
+  }
+
+  @Test
+  void ifItIsAheadOfACallThatTheReplayAdds_itWaitsForItsFinalInput() {
+    Handler<In> visit =
+        Handler.of(VISIT, 2, (it, in) -> it.row(ORDERS, in.key()).set(VISITS, in.number()));
+
+    assertThat(visitsWhileTheReplayAddsCalls(visit.writes(VISITS))).containsExactly(1L);
+  }
+
+  @Test
+  void andForWhatItReads() {
+    unpick.as("ann").set(STOCK, "a", 1L);
+    unpick.as("bot").set(STOCK, "a", 9L);
+    Handler<In> copy =
+        Handler.of(
+            VISIT,
+            2,
+            (it, in) -> it.row(ORDERS, in.key()).set(VISITS, it.row(ORDERS, in.key()).get(STOCK)));
+
+    Set<Long> seen = visitsWhileTheReplayAddsCalls(copy.writes(VISITS));
+
+    KnownBug.stillBreaks(() -> assertThat(seen).containsExactly(1L));
   }
 }

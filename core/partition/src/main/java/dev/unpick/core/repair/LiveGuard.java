@@ -151,7 +151,11 @@ final class LiveGuard {
       return taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR;
     }
     if (isAheadOfAnAddedCall(action) && !taint.meetsSwitch()) {
-      return null;
+      // The frontier passes its parent without it, and it then runs with its final input.
+      return !attempt.isFinal(((Origin.Called) action.origin()).parent())
+              && couldSpoilASwitch(action, run, taint, amended)
+          ? Problem.UNDER_REPAIR
+          : null;
     }
     boolean sealed =
         sealsLaneOf(action) || meetsSeal(taint) || couldSpoilASwitch(action, run, taint, amended);
