@@ -1,6 +1,6 @@
 # The runs behind 0.5.0's figures
 
-[Performance](../docs/reference/performance.md) has the latest figure of each scenario. These are the runs that were made for it, with the command and the machine given there.
+These are the runs behind [the figures of 0.5.0 and 0.6.0](figures-of-0.6.0.md), with the command and the machine given there.
 Other entries have the runs that guided their own work. Each was right unless it says otherwise.
 
 ## How the time was spent
