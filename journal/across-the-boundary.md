@@ -57,6 +57,8 @@ The trial met the first three as wrong answers. `RuleTrapsTest` has all.
 | Ask only if the line's share was 0 | Not built. It needs each sum's term evaluated twice, and saves one answer for a whole group |
 | **Give it a group of its own** | Chosen. The total stays stale until a person or the application writes it |
 
+`RandomEditsTest` then played 800 short nights, in which rows are saved in three ORMs' styles. 247 of them raised only groups that are usually kept, and each of those ended equal to its second database, as did each that raised none.
+
 ## Decisions
 
 A `wrong-row` used to be grouped by the first wrong cell that it met, which put 93 harmless notes beside 22 wrong totals. It now goes by what a person has to check: explained, beside (by the columns written), unexplained, or the wrong cell that it overwrote.
