@@ -82,7 +82,8 @@ class RandomEditsTest extends WithRules {
         boolean isAgents = step == 0 || (step == 2 && random.nextBoolean());
         Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
         var request =
-            new Request(kind, 4 + step, random.nextInt(1, 5), random.nextInt(1, 3), random.nextInt(4));
+            new Request(
+                kind, 4 + step, random.nextInt(1, 5), random.nextInt(1, 3), random.nextInt(4));
         String sql = new Session(shop.admin, style).serve(request);
         if (!sql.isEmpty()) {
           log.add((isAgents ? "bot: " : "web: ") + sql);
@@ -159,7 +160,8 @@ class RandomEditsTest extends WithRules {
       boolean isItem = it.kind == Kind.ITEM;
       int price = get(load("items", isItem ? it.which : get(line, "item")), "pence");
       int now = price * (isItem ? get(line, "qty") : it.amount);
-      var values = isItem ? Map.of("item", it.which, "pence", now) : Map.of("qty", it.amount, "pence", now);
+      var values =
+          isItem ? Map.of("item", it.which, "pence", now) : Map.of("qty", it.amount, "pence", now);
       return save("lines", it.line, values) + addToTotal(order, now - pence);
     }
 
@@ -176,17 +178,22 @@ class RandomEditsTest extends WithRules {
                         case ALL -> true;
                         case ASSIGNED -> assigned.containsKey(it.getKey());
                         case CHANGED ->
-                            !assigned.getOrDefault(it.getKey(), it.getValue()).equals(it.getValue());
+                            !assigned
+                                .getOrDefault(it.getKey(), it.getValue())
+                                .equals(it.getValue());
                       })
               .map(it -> it.getKey() + " = " + assigned.getOrDefault(it.getKey(), it.getValue()))
               .collect(joining(", "));
-      return columns.isEmpty() ? "" : "update %s set %s where id = %d;".formatted(table, columns, id);
+      return columns.isEmpty()
+          ? ""
+          : "update %s set %s where id = %d;".formatted(table, columns, id);
     }
 
     private Map<String, Integer> load(String table, int id) throws SQLException {
       var row = new LinkedHashMap<String, Integer>();
       String query =
-          "select key || '=' || value from %s t, json_each_text(to_json(t)) where id = ? and key <> 'id'";
+          "select key || '=' || value from %s t, json_each_text(to_json(t)) where id = ? and key <>"
+              + " 'id'";
       for (String cell : database.texts(query.formatted(table), id)) {
         int at = cell.indexOf('=');
         row.put(cell.substring(0, at), Integer.valueOf(cell.substring(at + 1)));
