@@ -192,7 +192,8 @@ class RandomEditsTest extends WithRules {
     private Map<String, Integer> load(String table, int id) throws SQLException {
       var row = new LinkedHashMap<String, Integer>();
       String query =
-          "select key || '=' || value from %s t, json_each_text(to_json(t)) where id = ? and key <> 'id'".formatted(table);
+          "select key || '=' || value from %s t, json_each_text(to_json(t)) where id = ? and key <> 'id'"
+              .formatted(table);
       for (String cell : database.texts(query, id)) {
         int at = cell.indexOf('=');
         row.put(cell.substring(0, at), Integer.valueOf(cell.substring(at + 1)));
