@@ -1,5 +1,9 @@
 package dev.unpick.backup;
 
+import static dev.unpick.backup.ObjectKeys.HOUR_MICROS;
+import static dev.unpick.backup.ObjectKeys.number;
+import static dev.unpick.backup.ObjectKeys.rest;
+import static dev.unpick.backup.ObjectKeys.sortable;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.backup.objects.BackupException;
@@ -14,7 +18,6 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -28,23 +31,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
-/**
- * The objects of one life of a cluster. Each restore begins another, so histories never mix.
- *
- * <pre>
- * heads/NODE                        a copy of the head in its last log; see {@link Heads}
- * nodes/NODE                        empty; it shows that a head is missing
- * clocks/TIME-LEAD-WATCH-NODE       empty; a {@link WallTimes.Note}
- * log/HOUR/TIME-OFFSET-BYTES-NODE   a {@link LogFile}
- * bases/GROUP/TIME-CHAIN            a {@link Base}
- * stores/GROUP/TIME-NAME            a file of a store, first needed by the base of that time
- * gaps/AFTER-BEFORE[-void]          empty; the times between cannot be restored
- * files/CHECKSUM-NAME               a layout or a release
- * parent                            a {@link Parent}
- * </pre>
- *
- * <p>Names of other forms are strangers, and are neither read nor deleted.
- */
+/** The objects of one life of a cluster. Each restore begins another, so histories never mix. */
 public final class Incarnation {
   /** That of a cluster which was never restored. */
   public static final String FIRST = "first";
@@ -55,44 +42,26 @@ public final class Incarnation {
   /** How many small objects are asked for at once. */
   static final int REQUESTS = 32;
 
-  private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
-
   /** A group that is further behind the others is down, or cannot upload. */
   private static final long USUAL_LAG_MICROS = TimeUnit.SECONDS.toMicros(15);
-
-  private static final String NODE = "[A-Za-z][A-Za-z0-9_-]*";
-
-  /** The names in each folder, and in the folders within it. */
-  private static final Map<String, List<Pattern>> FORMS =
-      Map.of(
-          "heads", forms(NODE),
-          "nodes", forms(NODE),
-          "clocks", forms("#-#-#-" + NODE),
-          "log", forms("#", "#-#-#-" + NODE),
-          "bases", forms("#", "#-#"),
-          "stores", forms("#", "#-.+"),
-          "gaps", forms("#-#(-void)?"),
-          "files", forms("#-[\\w-]+\\.(zip|json)"));
 
   /** The latest time that can be restored, and a group that has got no further. */
   public record Latest(long micros, int slowestGroup) {}
 
   private final ObjectStore store;
   private final String name;
+  private final ObjectKeys keys;
 
   Incarnation(ObjectStore store, String name) {
     this.store = store;
     this.name = name;
-  }
-
-  private static List<Pattern> forms(String... forms) {
-    return Stream.of(forms).map(it -> Pattern.compile(it.replace("#", "\\d{1,19}"))).toList();
+    keys = new ObjectKeys(name);
   }
 
   private List<String> list(String folder) {
-    String[] path = folder.split("/", -1);
-    Pattern form = requireNonNull(FORMS.get(path[1])).get(path.length - 2);
-    return store.list(folder).stream().filter(form.asMatchPredicate()).toList();
+    return store.list(folder).stream()
+        .filter(ObjectKeys.formIn(folder).asMatchPredicate())
+        .toList();
   }
 
   /** When its restore began, or 0. */
@@ -151,7 +120,7 @@ public final class Incarnation {
     groups.values().forEach(it -> ends.add(it.through()));
     long last = requireNonNull(ends.ceiling(ends.last() - USUAL_LAG_MICROS));
     long first =
-        list(key("gaps")).stream()
+        list(keys.in("gaps")).stream()
             .filter(gap -> number(gap, 0) == 0)
             .mapToLong(gap -> number(gap, 1))
             .reduce(1, Math::max);
@@ -172,7 +141,7 @@ public final class Incarnation {
 
   public List<Window> windowsUpTo(Latest latest) {
     List<Window> windows = List.of(new Window(1, latest.micros()));
-    for (String gap : list(key("gaps"))) {
+    for (String gap : list(keys.in("gaps"))) {
       windows = windows.stream().flatMap(it -> it.without(number(gap, 0), number(gap, 1))).toList();
     }
     return windows;
@@ -180,14 +149,14 @@ public final class Incarnation {
 
   void addGap(long after, long before) {
     if (after < before) {
-      store.put(key("gaps", sortable(after) + "-" + sortable(before)), new byte[0]);
+      store.put(keys.in("gaps", sortable(after) + "-" + sortable(before)), new byte[0]);
     }
   }
 
   /** A gap in which even an unbroken chain proves nothing. */
   void addVoid(Window times) {
     store.put(
-        key(
+        keys.in(
             "gaps",
             sortable(times.earliestMicros() - 1)
                 + "-"
@@ -197,16 +166,16 @@ public final class Incarnation {
   }
 
   boolean isVoid(long time) {
-    return list(key("gaps")).stream()
+    return list(keys.in("gaps")).stream()
         .anyMatch(gap -> gap.endsWith("-void") && number(gap, 0) < time && time < number(gap, 1));
   }
 
   void putParent(Parent parent) {
-    store.put(key("parent"), Documents.encode(parent));
+    store.put(keys.in("parent"), Documents.encode(parent));
   }
 
   Optional<Parent> parent() {
-    return BackupException.ifSound(() -> read(key("parent"), Parent.class));
+    return BackupException.ifSound(() -> read(keys.in("parent"), Parent.class));
   }
 
   Incarnation sibling(Parent parent) {
@@ -215,16 +184,16 @@ public final class Incarnation {
 
   /** After its first head. */
   void enrol(String node) {
-    store.put(key("nodes", node), new byte[0]);
+    store.put(keys.in("nodes", node), new byte[0]);
   }
 
   void putClockNote(WallTimes.Note note) {
-    store.put(keyOf(note), new byte[0]);
+    store.put(keys.of(note), new byte[0]);
   }
 
   /** Oldest first. */
   List<WallTimes.Note> clockNotes() {
-    return list(key("clocks")).stream()
+    return list(keys.in("clocks")).stream()
         .map(it -> new WallTimes.Note(number(it, 0), number(it, 1), number(it, 2), rest(it, 3)))
         .toList();
   }
@@ -235,7 +204,7 @@ public final class Incarnation {
    */
   long runningSince(long latest, long micros) {
     long left = micros;
-    for (String hour : list(key("log")).reversed()) {
+    for (String hour : list(keys.in("log")).reversed()) {
       long start = number(hour, 0) * HOUR_MICROS;
       long ran = Math.clamp(latest - start, 0, HOUR_MICROS);
       if (start <= latest && ran >= left) {
@@ -256,13 +225,13 @@ public final class Incarnation {
   }
 
   List<String> nodes() {
-    return Stream.concat(list(key("heads")).stream(), list(key("nodes")).stream())
+    return Stream.concat(list(keys.in("heads")).stream(), list(keys.in("nodes")).stream())
         .distinct()
         .toList();
   }
 
   Heads.Head head(String node) {
-    return read(key("heads", node), Heads.Head.class);
+    return read(keys.in("heads", node), Heads.Head.class);
   }
 
   /** Newest first. */
@@ -271,24 +240,24 @@ public final class Incarnation {
   }
 
   boolean has(LogFile log) {
-    return store.exists(keyOf(log));
+    return store.exists(keys.of(log));
   }
 
   void putHead(Heads.Head head) {
-    store.put(key("heads", head.node()), Documents.encode(head));
+    store.put(keys.in("heads", head.node()), Documents.encode(head));
   }
 
   void putLog(LogFile log, Path file) {
-    store.put(keyOf(log), file);
+    store.put(keys.of(log), file);
   }
 
   void deleteLog(LogFile log) {
-    store.delete(keyOf(log));
+    store.delete(keys.of(log));
   }
 
   /** Those from a time on, oldest first. Each hour is listed only when the stream reaches it. */
   Stream<LogFile> logsFrom(long time) {
-    return list(key("log")).stream()
+    return list(keys.in("log")).stream()
         .filter(hour -> number(hour, 0) >= time / HOUR_MICROS)
         .flatMap(hour -> logsIn(hour).stream())
         .filter(log -> log.time() >= time);
@@ -296,7 +265,7 @@ public final class Incarnation {
 
   /** The others, newest first. */
   Stream<LogFile> logsBefore(long time) {
-    return list(key("log")).reversed().stream()
+    return list(keys.in("log")).reversed().stream()
         .filter(hour -> number(hour, 0) <= time / HOUR_MICROS)
         .flatMap(hour -> logsIn(hour).reversed().stream())
         .filter(log -> log.time() < time);
@@ -304,61 +273,61 @@ public final class Incarnation {
 
   /** Each hour's, from the last hour back to that of a time. */
   Stream<List<LogFile>> hoursBackTo(long time) {
-    return list(key("log")).reversed().stream()
+    return list(keys.in("log")).reversed().stream()
         .filter(hour -> number(hour, 0) >= time / HOUR_MICROS)
         .map(this::logsIn);
   }
 
   private List<LogFile> logsIn(String hour) {
-    return list(key("log", hour)).stream()
+    return list(keys.in("log", hour)).stream()
         .map(log -> new LogFile(number(log, 0), number(log, 1), (int) number(log, 2), rest(log, 3)))
         .toList();
   }
 
   LogFile.Index indexOf(LogFile log) {
-    return Documents.decode(keyOf(log), endOf(log), LogFile.Index.class);
+    return Documents.decode(keys.of(log), endOf(log), LogFile.Index.class);
   }
 
   Optional<Heads.Head> headIn(LogFile log) {
-    return Documents.decodeSecond(keyOf(log), endOf(log), Heads.Head.class);
+    return Documents.decodeSecond(keys.of(log), endOf(log), Heads.Head.class);
   }
 
   private byte[] endOf(LogFile log) {
-    return store.get(keyOf(log), log.indexOffset(), log.indexBytes());
+    return store.get(keys.of(log), log.indexOffset(), log.indexBytes());
   }
 
   /** Throws if one is damaged. They must fit the heap. */
   void checkChunks(LogFile log) {
-    byte[] chunks = store.get(keyOf(log), 0, Math.toIntExact(log.indexOffset()));
-    var _ = Documents.expand(keyOf(log), chunks, OutputStream.nullOutputStream());
+    byte[] chunks = store.get(keys.of(log), 0, Math.toIntExact(log.indexOffset()));
+    var _ = Documents.expand(keys.of(log), chunks, OutputStream.nullOutputStream());
   }
 
   /** One after the other, as {@link BatchCodec} writes them. */
   byte[] batchesOf(LogFile.Located place) {
-    String key = keyOf(place.file());
+    String key = keys.of(place.file());
     return Documents.expand(key, store.get(key, place.chunk().offset(), place.chunk().bytes()));
   }
 
   /** Oldest first. */
   List<Base.Id> bases(int group) {
-    return list(key("bases", group)).stream()
+    return list(keys.in("bases", group)).stream()
         .map(base -> new Base.Id(group, number(base, 0), number(base, 1)))
         .toList();
   }
 
   Base base(Base.Id id) {
-    return read(keyOf(id), Base.class);
+    return read(keys.of(id), Base.class);
   }
 
   /** After all of its files. */
   void putBase(Base base) {
-    store.put(keyOf(base.id()), Documents.encode(base));
+    store.put(keys.of(base.id()), Documents.encode(base));
   }
 
   /** Returns what {@link Base#keys} has for it. */
   String putStoreFile(Base.Id base, Path file) {
     String object = sortable(base.time()) + "-" + Folders.name(file);
-    store.put(key("stores", base.group(), object), file);
+    store.put(keys.in("stores", base.group(), object), file);
     return object;
   }
 
@@ -368,18 +337,18 @@ public final class Incarnation {
   }
 
   List<String> storeFiles(int group) {
-    return list(key("stores", group));
+    return list(keys.in("stores", group));
   }
 
   void copyStoreFile(Base base, Checkpoint.File file, OutputStream target) {
     String object = requireNonNull(base.keys().get(file.name()));
-    copyChecked(key("stores", base.id().group(), object), file.crc32c(), target);
+    copyChecked(keys.in("stores", base.id().group(), object), file.crc32c(), target);
   }
 
   /** The checksums of the layouts and releases, by name. */
   Map<String, Long> files() {
     var files = new TreeMap<String, Long>();
-    list(key("files")).forEach(file -> files.put(rest(file, 1), number(file, 0)));
+    list(keys.in("files")).forEach(file -> files.put(rest(file, 1), number(file, 0)));
     return files;
   }
 
@@ -400,14 +369,14 @@ public final class Incarnation {
   void putFile(String fileName, Path file) {
     Long former = files().get(fileName);
     long checksum = Integer.toUnsignedLong(Folders.crc32c(file));
-    store.put(key("files", checksum + "-" + fileName), file);
+    store.put(keys.in("files", checksum + "-" + fileName), file);
     if (former != null && former != checksum) {
-      store.delete(key("files", former + "-" + fileName));
+      store.delete(keys.in("files", former + "-" + fileName));
     }
   }
 
   void copyFile(String fileName, long checksum, OutputStream target) {
-    copyChecked(key("files", checksum + "-" + fileName), (int) checksum, target);
+    copyChecked(keys.in("files", checksum + "-" + fileName), (int) checksum, target);
   }
 
   /** Deletes a group's bases before one, and the files that only those need. */
@@ -420,23 +389,23 @@ public final class Incarnation {
     var needed = new HashSet<String>();
     all.stream().skip(older.size()).forEach(id -> needed.addAll(base(id).keys().values()));
     deleteIn(
-        key("stores", oldest.group()),
+        keys.in("stores", oldest.group()),
         file -> number(file, 0) < oldest.time() && !needed.contains(file));
-    older.forEach(id -> store.delete(keyOf(id)));
+    older.forEach(id -> store.delete(keys.of(id)));
   }
 
   void deleteLogsBefore(long time) {
-    for (String hour : list(key("log"))) {
+    for (String hour : list(keys.in("log"))) {
       if (number(hour, 0) <= time / HOUR_MICROS) {
-        deleteIn(key("log", hour), log -> number(log, 0) < time);
+        deleteIn(keys.in("log", hour), log -> number(log, 0) < time);
       }
     }
-    deleteIn(key("log"), hour -> number(hour, 0) < time / HOUR_MICROS);
-    deleteIn(key("gaps"), gap -> number(gap, 1) < time);
+    deleteIn(keys.in("log"), hour -> number(hour, 0) < time / HOUR_MICROS);
+    deleteIn(keys.in("gaps"), gap -> number(gap, 1) < time);
     var superseded = new HashSet<String>();
     for (WallTimes.Note note : clockNotes().reversed()) {
       if (note.commitMicros() < time && !superseded.add(note.node())) {
-        store.delete(keyOf(note));
+        store.delete(keys.of(note));
       }
     }
   }
@@ -444,10 +413,11 @@ public final class Incarnation {
   /** The heads go last, so that it is found again if this is cut short. */
   void deleteAll() {
     addGap(0, Long.MAX_VALUE);
-    store.delete(key("parent"));
+    store.delete(keys.in("parent"));
     Stream.of("log", "bases", "stores", "files", "clocks", "nodes", "heads", "gaps")
         .forEach(
-            folder -> deleteTree(key(folder), List.of("log", "bases", "stores").contains(folder)));
+            folder ->
+                deleteTree(keys.in(folder), List.of("log", "bases", "stores").contains(folder)));
     store.delete(name);
   }
 
@@ -476,44 +446,5 @@ public final class Incarnation {
 
   private <T> T read(String key, Class<T> type) {
     return Documents.decode(key, store.get(key), type);
-  }
-
-  private String keyOf(LogFile log) {
-    return key(
-        "log",
-        sortable(log.time() / HOUR_MICROS),
-        sortable(log.time()) + "-" + log.indexOffset() + "-" + log.indexBytes() + "-" + log.node());
-  }
-
-  private String keyOf(WallTimes.Note note) {
-    return key(
-        "clocks",
-        sortable(note.commitMicros())
-            + "-"
-            + note.leadMicros()
-            + "-"
-            + note.watch()
-            + "-"
-            + note.node());
-  }
-
-  private String keyOf(Base.Id base) {
-    return key("bases", base.group(), sortable(base.time()) + "-" + base.chain());
-  }
-
-  private String key(Object... path) {
-    return Stream.of(path).map(String::valueOf).collect(Collectors.joining("/", name + "/", ""));
-  }
-
-  private static String sortable(long number) {
-    return String.format(Locale.ROOT, "%016d", number);
-  }
-
-  private static long number(String object, int field) {
-    return Long.parseLong(rest(object, field).split("-", 2)[0]);
-  }
-
-  private static String rest(String object, int fromField) {
-    return List.of(object.split("-", fromField + 1)).getLast();
   }
 }
