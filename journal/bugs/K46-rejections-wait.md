@@ -31,3 +31,18 @@ so does a request that was rejected on another partition's cell.
 
 **Why it stays (K146).** In the expected failure's story no handler declares anything. So until the last `list` is replayed, one may turn out to call `allot`, which sets the seats to 0. The record is the same in both cases, and they need opposite answers.
 That leaves fields which no handler declares. Switching those early would end the time in which [a stop drops the repair](K222-stop-publishes-the-rest.md), and needs a [seal](N2032-live-work-and-a-third-value.md) that cannot come to rest while history is being replayed. It was not tried again.
+
+**No proof helps a ring.** In the script of K42, two services work one row out from each other's by look-ups, and the rejected request reads that row. Its right value hangs on the ring's last hop, whatever is declared.
+So the request waits as long as the replay takes. That costs a commit a hop, as writing the ring did: 40 s of history take about 40 s. Only a quicker replay can meet the 5 s.
+
+A [scout](../deep-chains.md) does that for chains of calls. This is how one could follow look-ups. It comes from reading the code, and **nothing of it is built or measured**.
+
+| Part | Design |
+|---|---|
+| The sign | A ring repeats no visit and amends no call, so today no scout is sent. Count the moves of the frontier with only a few visits that notices caused |
+| Finding readers | A row's page names the partitions that read it. The scout asks each for the next actions that look the row up, and keeps the row's recent values by position |
+| A prediction | The values that one action's recorded look-ups will get. Only that action's draft sees them, so a stale notice spoils nothing. Counters are left out, since their notices carry no value |
+| Proof | It holds the low mark until the notices say the same. The notice's sweep finds the action, and is the moment to compare. A new leader visits each open one again |
+| Pace | That second visit must not count as a repeat, or the window narrows |
+
+One side of a ring is enough, since its drafts send real notices to the other. Tests that use a ring to make a repair slow would need another way.
