@@ -90,7 +90,12 @@ The simulator seldom gives orders about one plan before, during and after the lo
 | A withheld reinstatement ended as `done` with its revocation still in force. Both histories had written it ahead, which the merge took for a conflict | That is no conflict |
 | A decision joined a kept plan that then turned out to be done, and was never carried out | After a resume nothing joins a kept plan until every partition has reported. The order can be given without that plan. Moving the decision to a new plan would have needed to know which orders came after the parting |
 | A kept plan had begun to publish. Its revocation was finished, and its decisions were not | It is published again whole, and its outside effects wait for an approval |
+| A kept plan had been done, and a partition had lost its verdicts too. It was `done` with nothing changed. This took 4,000 more sequences, with second losses | The same |
+| A reinstatement of a side that was given up is overruled, as designed, but its record could say `done` | The `history-lost` question names each principal that stays blocked or revoked |
 | A kept plan of verdicts alone had begun to publish, and was shown as a plan, or could be discarded | A `history-lost` question says so. Nothing proves which plan it was. Writing each decision ahead would, at about 200 bytes of heap in every partition's leader, for good |
+
+After a second loss that takes a whole leader, nothing says which repairs the histories share. A plan that was done then stays a plan, and the `history-lost` question names it.
+One that was done there, discarded here, and whose verdicts its partition has lost too, is `done` with the order `lost`, no verdicts and no effect.
 
 ## A stop that is lost
 

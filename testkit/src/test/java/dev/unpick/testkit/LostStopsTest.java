@@ -153,6 +153,36 @@ final class LostStopsTest {
   }
 
   @Test
+  void aKeptPlanThatWasDoneIsDoneAgainWhereAPartitionHasLostItToo() {
+    RepairView plan = planCancelling();
+    Group.Point point = shop.coordinator.point();
+    Group.Point sales = shop.till.point();
+    unpick.apply(plan);
+
+    resumeUnheardFrom(point);
+    shop.till.resumeFrom(sales);
+    unpick.cluster().partitions().forEach(Group::start);
+
+    assertIs(plan, RepairView.State.DONE, "1b");
+  }
+
+  @Test
+  void aPersonIsToldWhoStaysRevokedThoughASideThatWasGivenUpHadReinstatedThem() {
+    unpick.revoke("bot");
+    RepairView plan = unpick.order(new Control.Reinstate(unpick.author(), List.of("bot"), false));
+    Group.Point fork = shop.coordinator.point();
+    resumeFrom(fork);
+    unpick.apply(plan);
+
+    resumeFrom(fork);
+
+    assertBothHold("ab");
+    assertThat(unpick.questions())
+        .flatMap(unpick::listed)
+        .anyMatch(it -> it.note().startsWith("bot stays blocked or revoked"));
+  }
+
+  @Test
   void nothingJoinsAPlanThatMayBeDone() {
     RepairView plan = unpick.plan("bot");
     RepairView other = unpick.plan("idler");

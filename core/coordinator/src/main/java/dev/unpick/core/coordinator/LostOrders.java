@@ -194,6 +194,10 @@ final class LostOrders {
   /** The revocation log has what it did. One that is approved here is published again. */
   private void countAsEnded(Repair repair) {
     note(repair);
+    if (repair.phase() == Phase.PLAN && repair.verdicts() > 0) {
+      repair.approved.allowNoMore();
+      repairStore.approve(repair); // The log has no verdicts, and a partition may lack them.
+    }
     if (repair.phase().isApproved()) {
       repair.endedBefore = true;
       repairStore.save(repair);
@@ -226,10 +230,6 @@ final class LostOrders {
     Repair repair = repairStore.findOrThrow(cut.repair());
     if (repair.createdMicros == cut.createdMicros() && !repair.phase().isPublished()) {
       repair.mayHaveRunBefore = true;
-      if (repair.phase() == Phase.PLAN && repair.verdicts() > 0) {
-        repair.approved.allowNoMore();
-        repairStore.approve(repair); // The log has none of its verdicts, so it publishes again.
-      }
       countAsEnded(repair);
     } else {
       notePublished(repairStore, repair, now);
@@ -340,10 +340,16 @@ final class LostOrders {
   }
 
   /** Call it last. */
-  void ask() {
+  void ask(List<PrincipalState> overruled) {
     letGo.forEach(this::noteLetGo);
     for (long id : noted) {
       String note = "The coordinator has lost the orders of repair " + id;
+      repairStore.questions().add(LossQuestions.of(noted.getLast()), null, note, now);
+    }
+    for (PrincipalState state : overruled) {
+      String note =
+          state.principal()
+              + " stays blocked or revoked, though a history that was given up had ended that";
       repairStore.questions().add(LossQuestions.of(noted.getLast()), null, note, now);
     }
   }

@@ -257,7 +257,7 @@ final class ReportValidator {
     List<PrincipalState> changed =
         Stream.concat(merge.changed().stream(), merge.overruled().stream()).distinct().toList();
     lost.takeOverRevocations(changed, merge.finished());
-    lost.ask();
+    lost.ask(merge.overruled());
     if (wasAhead || !changed.isEmpty() || merge.patched()) {
       repairStore.amend().wentBackMicros = now;
     }
