@@ -39,8 +39,8 @@ Each write probes every index run of the last day. At eb0069d9, with 22 million 
 
 | Target | Result | |
 |---|---|---|
-| The night, within 1.5 times for ten times the history | Not measured at 300 million: the check alone took 465 s at 100 million. From 3 to 30 million, 0.6.0 took 7.3 and 7.4 s for a tenth of the night. Slices have since [doubled or tripled its reads of the index](history-in-slices.md#what-thirty-runs-cost-a-repair) | Not measured |
-| A second repair of its counters, the same | Its reads no longer follow the counter's history: [under 500, from 16,676 and 33,409](counters.md#a-second-repair-of-the-same-counter) | Met by count |
+| The night, within 1.5 times for ten times the history | 4.63 s under 2 million actions, and 7.45 s under 20 million: 1.6 times (40e47dcc1, 32 cores, one run each). The longer history also has more traffic on the damaged rows, and left 4,133 decisions against 2,460. Slices [double or triple its reads of the index](history-in-slices.md#what-thirty-runs-cost-a-repair). 300 million were not run: the check alone took 465 s at 100 million | Missed |
+| A second repair of its counters, the same | 0.155 and 0.257 s in those runs: 1.7 times. Its reads no longer follow the counter's history: [under 500, from 16,676 and 33,409](counters.md#a-second-repair-of-the-same-counter) | Missed, by 25 ms |
 | `verify`, the same | It [skips what came before the damage](verify.md#starting-late), and must read all that came after | Missed |
 | 75 bytes an action, and 95 with UUIDs | [74.9 and 96.4](history-in-slices.md#bytes) | Met, and missed |
 | No write over 1 s after the restore of an aged backup | [0.01 s](history-in-slices.md#a-restored-store), in one store with no cluster around it | Met there |
