@@ -74,3 +74,10 @@ With the default shape and scale, 25,000 writes a second and 32 cores, one run e
 | 78c04c3da | Quiet | 40 s | 3.7 s | None |
 
 So the target is met where cores are free. We did not change the order of a client's retries. Sending the oldest first would bound the longest wait in an overload, but many refusals are about one row or one principal, and those would then take every probe.
+
+`lab/upgrade/run --switch` ran twice more, with its defaults, on eight cores that other work overloaded. **Neither passed.** The oracle found nothing wrong in 1.4 and 1.6 million actions.
+
+| Seed | Longest write | Failed for |
+|---|---|---|
+| 400511698 | 8.0 s | One `unavailable` that came long before its deadline, so presumably a revoked agent's again. That led to counting those apart |
+| 998611612 | 24.8 s | That wait. None was unserved, and 36 were revoked in doubt. The machine's load was about 200 on 32 cores, and we did not trace the wait |
