@@ -15,6 +15,8 @@ import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Page;
 import dev.unpick.testkit.RandomLossesTest.Payment;
 import dev.unpick.testkit.RandomLossesTest.Sale;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +38,7 @@ final class LossClerk {
     HANDS_IN_AN_EXPORT
   }
 
+  private static final Pattern LOST_TIME = Pattern.compile("from (\\S+Z) to (\\S+Z)");
   private static final Pattern ADJUSTMENT = Pattern.compile("That adjustment is: (\\{.*?})");
 
   /** The provider's requests of a lost time that have yet to be ticked off. */
@@ -55,6 +58,16 @@ final class LossClerk {
     this.desk = desk;
     this.sales = sales;
     this.trail = trail;
+  }
+
+  boolean isInAListedTime(long micros) {
+    Instant at = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    return unpick.questions().stream()
+        .flatMap(it -> unpick.listed(it).stream())
+        .flatMap(it -> LOST_TIME.matcher(it.note()).results())
+        .anyMatch(
+            it ->
+                at.isAfter(Instant.parse(it.group(1))) && at.isBefore(Instant.parse(it.group(2))));
   }
 
   List<Decision> open() {

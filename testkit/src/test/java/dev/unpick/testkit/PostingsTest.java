@@ -1,6 +1,7 @@
 package dev.unpick.testkit;
 
-import static java.util.Objects.requireNonNull;
+import static dev.unpick.testkit.EarlierStores.rewrite;
+import static dev.unpick.testkit.EarlierStores.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,8 +10,6 @@ import dev.unpick.core.history.Terms;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Leaders;
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.core.outbox.Outbox;
-import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
@@ -21,14 +20,12 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.Reply;
-import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Archive;
-import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.view.Amendment;
@@ -53,7 +50,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -279,31 +275,6 @@ final class PostingsTest {
         .filter(each -> each.kind() == Question.Kind.UNDONE_POSTING)
         .findFirst()
         .orElseThrow();
-  }
-
-  /** As if an earlier release had stored everything so far. */
-  private static void upgrade(TestCluster old) {
-    old.cluster()
-        .partitions()
-        .forEach(
-            group ->
-                rewrite(
-                    group,
-                    staging -> {
-                      Outbox.upgraded(staging);
-                      staging.register(Spaces.META, '+', Codec.NUMBER, 0L).set(Long.MAX_VALUE);
-                    }));
-    old.cluster().timeline().runFor(Duration.ofSeconds(3));
-  }
-
-  private static void rewrite(Group group, Consumer<Staging> change) {
-    group.stop(0);
-    var staging = new Staging(group.store(), 1000, 16);
-    change.accept(staging);
-    long last = group.store().lastBatch();
-    group.commit(
-        new Batch(last + 1, last, requireNonNull(staging.seal()).puts(), List.of(), List.of(), 0));
-    group.start();
   }
 
   /** Something happens between the check of Sam's order and the rest. */
