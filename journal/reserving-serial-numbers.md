@@ -20,6 +20,14 @@ All but the last were only argued.
 A leader issues only up to a ceiling that it knows to be committed (`SerialReserve`), and the next goes on from there. An action that finds no number raises the ceiling by what it needs, waits for that commit
 as it would for a look-up, and runs again. A replay's key waits likewise. A sequence in use keeps its ceiling ahead by what it issued in the last one to two seconds. One that is unused for a second or two gives the rest back.
 
+## Names that move
+
+The first version never served a handler that numbers an order's lines in `"lines/" + id("order")`. Each run has another id, and so asks for another sequence. One that names it by a serial number got one action through for each commit.
+That was found by reading, and `MovingSequencesTest` then showed it.
+
+Now a run that has waited, and again meets a sequence that has not begun, sets its numbers aside in all such sequences. If the leader changes while that stands, every new sequence starts so much higher from then on.
+Letting such a run through unreserved would keep them starting at 1, but a name that comes from the time or a field can be the same under both leaders.
+
 ## What it costs
 
 - A quiet sequence has no gap at a failover. Each of its actions runs twice and takes two commits, and a later request can pass it meanwhile.

@@ -18,6 +18,9 @@ import java.util.Objects;
 final class SerialReserve {
   private static final long PERIOD_MICROS = 1_000_000;
 
+  /** Its ceiling holds for every sequence that is below it. */
+  static final String ANY = "\0any";
+
   private final Staging staging;
   private final StateTable<String, Long> ceilings;
   private final Map<String, Lease> leases = new HashMap<>();
@@ -63,6 +66,32 @@ final class SerialReserve {
     uncommitted.add(new Raise(lease, lease.ceiling, staging.openBatch()));
   }
 
+  /** Sets numbers aside up to a count in {@linkplain #ANY any sequence}. */
+  void raiseAny(long ceiling) {
+    Lease any = leases.get(ANY);
+    if (any == null || any.ceiling < ceiling) {
+      raise(ANY, 0, ceiling - (any == null ? 0 : any.ceiling));
+    }
+  }
+
+  boolean has(String sequence) {
+    return leases.containsKey(sequence);
+  }
+
+  /** Gives a sequence what is set aside for any, if that reaches a count. */
+  boolean takeFromAny(String sequence, long count) {
+    Lease any = leases.get(ANY);
+    if (any == null || any.committed < count) {
+      return false;
+    }
+    any.idle = false;
+    Lease lease = leases.computeIfAbsent(sequence, _ -> new Lease());
+    lease.committed = any.committed;
+    lease.ceiling = Math.max(lease.ceiling, any.committed);
+    ceilings.put(sequence, lease.ceiling);
+    return true;
+  }
+
   /** A number has been issued, which makes this count. */
   void used(String sequence, long count) {
     Lease lease = Objects.requireNonNull(leases.get(sequence));
@@ -78,7 +107,7 @@ final class SerialReserve {
   void noteCommitted() {
     while (!uncommitted.isEmpty() && uncommitted.getFirst().batch <= staging.committedBatch()) {
       Raise raise = uncommitted.remove();
-      raise.lease.committed = raise.ceiling;
+      raise.lease.committed = Math.max(raise.lease.committed, raise.ceiling);
       raise.lease.idle = false;
     }
   }

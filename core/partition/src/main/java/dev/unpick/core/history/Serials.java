@@ -142,25 +142,35 @@ public final class Serials {
   /**
    * Whether the numbers that a live run was shown may be issued. If not, as many are set aside, and
    * can be had once the open batch has committed.
+   *
+   * @param hasWaited for that already. A name that is new again may be another in every run, as one
+   *     with an id in it is, so numbers are then set aside in all sequences that have yet to begin
    */
-  public boolean mayIssue(List<Run.Serial> shown) {
+  public boolean mayIssue(List<Run.Serial> shown, boolean hasWaited) {
     boolean may = true;
     if (!shown.isEmpty()) {
       var needs = new HashMap<String, Long>();
       shown.forEach(serial -> needs.merge(serial.sequence(), 1L, Long::sum));
       for (Map.Entry<String, Long> need : needs.entrySet()) {
-        may &= mayIssue(need.getKey(), need.getValue());
+        may &= mayIssue(need.getKey(), need.getValue(), hasWaited);
       }
     }
     return may;
   }
 
-  private synchronized boolean mayIssue(String sequence, long numbers) {
+  private synchronized boolean mayIssue(String sequence, long numbers, boolean hasWaited) {
     long count = count(sequence);
     if (count + numbers <= reserve.limit(sequence)) {
       return true;
     }
     issued.put(sequence, count);
+    if (reserve.takeFromAny(sequence, count + numbers)) {
+      return true;
+    }
+    if (hasWaited && !reserve.has(sequence) && count == floor()) {
+      least.set(count);
+      reserve.raiseAny(count + numbers);
+    }
     reserve.raise(sequence, count, numbers);
     return false;
   }
@@ -199,7 +209,7 @@ public final class Serials {
     var claim = new Claim(action.random(""), sequence, name);
     Granted granted = replayed.get(claim);
     long at = action.position().clock();
-    if (granted == null && !mayIssue(sequence, 1)) {
+    if (granted == null && !mayIssue(sequence, 1, false)) {
       return null;
     }
     if (granted == null || (granted.clock != UNDATED && granted.clock < at)) {
@@ -317,6 +327,10 @@ public final class Serials {
 
   private long count(String sequence) {
     long stored = Objects.requireNonNullElse(issued.get(sequence), 0L);
-    return Math.max(Math.max(least.get(), reserve.inherited(sequence)), stored);
+    return Math.max(Math.max(floor(), reserve.inherited(sequence)), stored);
+  }
+
+  private long floor() {
+    return Math.max(least.get(), reserve.inherited(SerialReserve.ANY));
   }
 }

@@ -136,6 +136,9 @@ public final class Lookups {
 
     private boolean abandoned;
 
+    /** For the action that it is running now. */
+    boolean hasAwaitedCommit;
+
     /** The consumer gets the time once everything that was asked for has arrived. */
     Reader(LongConsumer resume) {
       this.resume = resume;
@@ -273,6 +276,7 @@ public final class Lookups {
 
     /** It is resumed once the open batch has committed. It must await nothing else. */
     void awaitCommit() {
+      hasAwaitedCommit = true;
       afterCommit.add(new Uncommitted(this, parts.staging().openBatch()));
     }
 

@@ -173,10 +173,11 @@ public final class Runner {
     if (reader.isWaiting()) {
       return new Fetching();
     }
-    if (!parts.serials().mayIssue(run.serials())) {
+    if (!parts.serials().mayIssue(run.serials(), reader.hasAwaitedCommit)) {
       reader.awaitCommit();
       return new Fetching();
     }
+    reader.hasAwaitedCommit = false;
     if (header.isReported() && !run.isDone()) {
       // Recorded as failed, it would have no effect to void, and would never be undone.
       throw new Refusal(

@@ -79,7 +79,7 @@ class SerialsTest {
     }
     assertThat(draw(11)).isNull();
     assertThat(serials.forReplay(action(11), INVOICES, "it")).isNull();
-    assertThat(serials.mayIssue(shown(1))).isFalse();
+    assertThat(serials.mayIssue(shown(1), false)).isFalse();
   }
 
   @Test
@@ -88,7 +88,7 @@ class SerialsTest {
     for (int batch = 0; batch < 100; batch++) {
       for (int action = 0; action < 50; action++) {
         serials.peek(INVOICES, 0);
-        if (serials.mayIssue(shown(1))) {
+        if (serials.mayIssue(shown(1), false)) {
           issueLive();
         } else {
           waits++;
@@ -119,7 +119,7 @@ class SerialsTest {
   }
 
   private void reserve(int numbers) {
-    assertThat(serials.mayIssue(shown(numbers))).isFalse();
+    assertThat(serials.mayIssue(shown(numbers), false)).isFalse();
     commit();
   }
 
