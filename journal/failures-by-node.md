@@ -79,3 +79,18 @@ So beside one last fellow, a node that pauses now keeps its own groups for 15 s 
 The 18 s are probably the starved node's surveys, which time out after a second. [A handover without one](patches/hand-over-without-a-survey.patch) took 8, 14 and 22 s in three of six runs on that full machine, and 24 s or more in the rest. That shows nothing, so it was not kept.
 
 Steal itself cannot be made here, so only `PacesTest` has it, with that run's counts. **A wrong guess** was that the idle node had lost its leaders too.
+
+## Where the targets stand
+
+On 32 cores, unless the row says otherwise. Every run was right, and left no write unserved.
+
+| Target | Commit, runs | Measured | |
+|---|---|---|---|
+| `zone`: the longest write, 1,000 ms | 40e47dcc1, 1 | 1,073 ms. A run on a contended host had the same figure, so a timer may set it. Not traced | Missed |
+| `failover` at 80% of the peak, 165,000 a second: the longest write, 500 ms | 40e47dcc1, 1 | 377 and 799 ms after two kills, and 444 and 448 in planned restarts. On a contended host an earlier build had up to 1,761 and 6,259 | Missed |
+| A node that runs half the time loses its leaders in 5 s | Eight busy cores, above | 2.5 to 4.3 s in four faults, and 9.5 s in one. `PauseMeterTest` and `BalancerTest` bound the rule's two parts | Met, unless a fellow has just been slow or is down |
+| So does one whose syncs take 50 ms | The same | 2.4 to 4.0 s in six. `PacesTest` has the rule | Met |
+| The fleet under kills: a repair in 15 s | dc92c751e, 3 | 25 to 27.5 s | Missed |
+| Its longest refusal, 5 s; p99 with a majority, 0.7 s; least second, 0.8 | The same | 11 to 15 s; 2.0 to 3.1 s; 0.50 to 0.59 | Missed |
+
+[The fleet's bound](cheaper-restarts.md#the-roofline) is the time that a service takes to come back on a full machine. Nothing more was tried for it.
