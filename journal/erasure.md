@@ -74,6 +74,7 @@ If a partition was resumed from before an order together with the coordinator, i
 
 Now each mandate has the stamp of the last erasure, and every partition stores and reports it. A stamp that the coordinator does not know raises a `history-lost` question. The question takes a stamp too, so it is asked again if it is lost itself.
 That costs each partition one log entry for an order, as a block does.
+The simulator had excused every order from before a resume of the coordinator. It now demands the question if any partition's log has a stamp that is not listed, which 2 of 300 seeds of `--erasures` had.
 
 | Option | Why not |
 |---|---|

@@ -7,19 +7,25 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.ErasureCommand;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Erasure;
 import dev.unpick.testkit.MemoryCluster;
 import dev.unpick.testkit.Timeline;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +40,7 @@ final class ErasedStaysErased implements Checker {
   private final Inspection inspector;
   private final Replicas replicas;
   private final PrivacyDesk desk;
+  private final Repairs repairs;
   private final Map<Key, NavigableSet<Position>> erasures = new HashMap<>();
 
   /** The latest of any other action, in any history. */
@@ -48,7 +55,12 @@ final class ErasedStaysErased implements Checker {
   private record Key(int partition, String name) {}
 
   ErasedStaysErased(
-      MemoryCluster cluster, Inspection inspector, Replicas replicas, PrivacyDesk desk) {
+      MemoryCluster cluster,
+      Inspection inspector,
+      Replicas replicas,
+      PrivacyDesk desk,
+      Repairs repairs) {
+    this.repairs = repairs;
     this.cluster = cluster;
     this.inspector = inspector;
     this.replicas = replicas;
@@ -129,6 +141,7 @@ final class ErasedStaysErased implements Checker {
   public void ended() {
     Map<String, Erasure> shown = new HashMap<>();
     inspector.erasures(Long.MAX_VALUE, Integer.MAX_VALUE).forEach(it -> shown.put(it.reason(), it));
+    checkLost(shown.values());
     for (ErasureCommand.Erase order : desk.taken()) {
       Erasure erasure = shown.get(order.author().reason());
       require(
@@ -140,6 +153,24 @@ final class ErasedStaysErased implements Checker {
         }
       }
     }
+  }
+
+  /** An order that is lost must be asked for, if any partition's history has heard of it. */
+  private void checkLost(Collection<Erasure> listed) {
+    byte[] witness = {Tables.Meta.ERASURES_HEARD};
+    List<Long> missing =
+        cluster.partitions().stream()
+            .flatMap(group -> group.log().stream())
+            .flatMap(batch -> batch.puts().stream())
+            .filter(put -> put.space() == Spaces.META && Arrays.equals(put.key(), witness))
+            .map(put -> Codec.NUMBER.decode(Objects.requireNonNull(put.value())))
+            .filter(stamp -> listed.stream().noneMatch(it -> it.orderedMicros() == stamp))
+            .toList();
+    boolean asked =
+        repairs.views().stream()
+            .filter(it -> !it.questions().isEmpty())
+            .anyMatch(it -> it.orders().getFirst().reason().endsWith("has lost orders to erase"));
+    require(asked || missing.isEmpty(), () -> "Nobody is asked for the erasures of " + missing);
   }
 
   private void check(Key key) {

@@ -108,7 +108,7 @@ final class Simulation {
     replicas = new Replicas(application.catalog());
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
     privacy = new PrivacyDesk(new Dice(seed, "privacy"), cluster);
-    var erased = new ErasedStaysErased(cluster, inspector, replicas, privacy);
+    var erased = new ErasedStaysErased(cluster, inspector, replicas, privacy, repairs);
     effects =
         new EffectsHappenOnce(
             application, cluster, replicas, repairs, rollout, losses, erased::wasErased);
