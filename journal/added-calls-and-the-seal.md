@@ -50,14 +50,23 @@ The guard held those calls, rightly. Then the replay added calls behind them, so
 
 Such a call now waits until the frontier has passed its parent, which needs no call to run. It then runs with its final input. `DeployedInAnOutageTest.ifItIsAheadOfACallThatTheReplayAdds_itWaitsForItsFinalInput` saw 51 between 1 and 1.
 
-**That leaves a call which also reads a wrong value.** It still runs, and what it writes shows until the repair's switch. `andForWhatItReads` is expected to fail. These were argued, and not built:
+That left a call which also reads a wrong value, as `andIsLeftToTheReplayIfItReadsAWrongValue` showed.
 
 | Option | |
 |---|---|
 | Go on refusing it | The seal waits for the call, and the call for the switch. Rounds do not help, since they hold all that its lane can reach |
 | Switch what it reads first | Those cells then show a value without the added call, which is the fault that this page began with. It would also have to be done in other partitions |
-| Record it as withdrawn, and let the replay run it | No value in between. But a redo after a loss would not know that it is owed, and could lose the call for good |
 | Keep a release from becoming active until the repair ends | A deployment may be what ends the outage |
+| **Record it with no results, and let the replay run it** | Chosen. It has a position, so the added call gets one. Its results show at the switch |
+
+We first ruled the last out, since a redo after a loss would not know that the call is owed. But it does: `CorrectedCalls` has a redo ask the caller again for each call that a repair has touched while it waited. The rest is what a reinstatement does for a withdrawn call.
+Only `why` needed a new ending, and the record a mark for it (`Run.LEFT_TO_REPLAY`).
+
+Ordinary seeds hardly ever come here. So a scratch copy left every call ahead of an added one to the replay, and half of all other calls during a repair. At first 9 of 51 seeds failed, all for `why`. Then 361 passed, with 7,302 such calls: 86 plain, 44 with losses, 132 with mistakes and 99 with outages. Those runs were ended by the clock, so the few seeds under way then were not judged.
+
+- Its own calls exist only in the replay. So an endless loop through such a call stops at the depth limit, and asks.
+- A fact still runs live, since it keeps its results anyway.
+- So does a call that runs again after a loss, whose effects may have left before. A replay would not know that, and paying twice is worse. Such a call can still show a wrong value for a moment, if it has waited from the loss until the end of a later repair's outage, and a deployment came in that.
 
 ## Left
 

@@ -579,3 +579,7 @@ After such an answer the desk now counts only the members that have its word, an
 
 `switch_unserved` counted a write whose attempt the switch had cut off, and whose next attempt met its agent's block. The client then rightly says that it may have been saved.
 The run revokes agents just before the switch, and their writes are meant to be refused. Those are now counted apart, as `switch_revoked_in_doubt`. A write whose client gives up fails the run as before.
+
+## A call that is left to the replay
+
+`ReportsAreExact` now also lets `why` end at [such a call](added-calls-and-the-seal.md#after-a-deployment-in-the-outage), if its record has the mark and that repair first ran it. No ruling names it, and nothing that it rests on need have changed.

@@ -12,15 +12,17 @@ import static dev.unpick.testkit.ShopAndBank.handler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Status;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.testkit.ShopAndBank.In;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -167,7 +169,7 @@ final class DeployedInAnOutageTest {
   }
 
   @Test
-  void andForWhatItReads() {
+  void andIsLeftToTheReplayIfItReadsAWrongValue() {
     unpick.as("ann").set(STOCK, "a", 1L);
     unpick.as("bot").set(STOCK, "a", 9L);
     Handler<In> copy =
@@ -178,6 +180,15 @@ final class DeployedInAnOutageTest {
 
     Set<Long> seen = visitsWhileTheReplayAddsCalls(copy.writes(VISITS));
 
-    KnownBug.stillBreaks(() -> assertThat(seen).containsExactly(1L));
+    assertThat(seen).containsExactly(1L);
+    ActionId left =
+        unpick.revised().entrySet().stream()
+            .filter(it -> it.getValue().action().run().isLeftToReplay())
+            .findFirst()
+            .orElseThrow()
+            .getKey();
+    assertThat(unpick.status(left)).contains(Status.RE_EXECUTED);
+    assertThat(cluster.inspector(Viewer.operator("operator")).why(left, null).ruling())
+        .contains(" revoked bot: ");
   }
 }

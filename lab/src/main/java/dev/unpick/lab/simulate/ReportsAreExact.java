@@ -99,6 +99,14 @@ final class ReportsAreExact implements Checker {
             || repair.rulings().stream().anyMatch(ruling -> names(ruling, last)));
   }
 
+  /** Such a call is revised though nothing that it rests on need have changed. */
+  private boolean endsAtALeftCall(Why why) {
+    Revised last = revised(why.steps().getLast().affected().action().id());
+    return last != null
+        && last.action().run().isLeftToReplay()
+        && last.revisions().getFirst().repair() == why.repair();
+  }
+
   /** Whether the path says so, and its last action rests on a partition that has lost actions. */
   private boolean endsAtALoss(Why why) {
     ActionId last = why.steps().getLast().affected().action().id();
@@ -149,7 +157,7 @@ final class ReportsAreExact implements Checker {
       ActionId id = ids.get(index);
       Why why = inspector.why(id, repair);
       require(
-          why.next() != null || isRuled(why) || endsAtALoss(why),
+          why.next() != null || isRuled(why) || endsAtALoss(why) || endsAtALeftCall(why),
           () ->
               "No ruling explains "
                   + id

@@ -37,6 +37,10 @@ public record Run(
   public static final Run CANCELLED_REFUSAL =
       refused(Status.CANCELLED, "", "Its refusal no longer counts", Reads.NONE);
 
+  /** The record of a call that only a repair's replay runs, though it was sent live. */
+  public static final Run LEFT_TO_REPLAY =
+      refused(Status.CANCELLED, "", "It was left to a repair's replay", Reads.NONE);
+
   /** The answer of a run that failed at {@link Limits#REPLACED_BYTES}. */
   public static final String REPLACES_TOO_MUCH =
       "An action may overwrite or delete at most " + Limits.REPLACED_BYTES + " bytes of values";
@@ -84,6 +88,10 @@ public record Run(
 
   public boolean isCancelled() {
     return status == Status.CANCELLED;
+  }
+
+  public boolean isLeftToReplay() {
+    return isCancelled() && answer.equals(LEFT_TO_REPLAY.answer);
   }
 
   public boolean isCancelledRefusal() {

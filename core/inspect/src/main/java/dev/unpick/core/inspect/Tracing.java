@@ -228,10 +228,9 @@ final class Tracing {
                 })
             .distinct()
             .toList();
-    boolean onlyRedoes = deeds.isEmpty() && has(view, "redo");
+    String otherwise = has(view, "redo") ? "did earlier work again" : "ordered this repair";
     return sentence(
-        view.orders().getFirst(),
-        onlyRedoes ? "did earlier work again" : String.join(" and ", deeds));
+        view.orders().getFirst(), deeds.isEmpty() ? otherwise : String.join(" and ", deeds));
   }
 
   private static String sentence(RepairView.Order order, String deed) {

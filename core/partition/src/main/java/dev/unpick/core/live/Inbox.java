@@ -388,7 +388,7 @@ public final class Inbox {
       if (task.payer() != 0 && program != null && program.isFact()) {
         askAboutFact(task.payer(), action);
       }
-      if (corrected) {
+      if (corrected || action.run().isLeftToReplay()) {
         CorrectedCalls.add(parts.staging(), delivery);
       }
       repairs.callRan(delivery, action, corrected);

@@ -11,6 +11,7 @@ import dev.unpick.core.partition.LateCalls;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Reruns;
 import dev.unpick.core.recovery.SentCalls;
+import dev.unpick.core.repair.Admission;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
@@ -183,7 +184,7 @@ public final class Runner {
       throw new Refusal(
           Problem.HANDLER_FAILED, "A transaction cannot be recorded: " + run.answer());
     }
-    Repairs.Admission admission =
+    Admission admission =
         repairs.admit(
             header,
             run,
@@ -191,11 +192,20 @@ public final class Runner {
             read -> suspicions(read, reader),
             task.amended,
             now);
-    if (admission.equals(Repairs.Admission.OVERTAKEN) && reruns > 0) {
+    if (admission.equals(Admission.OVERTAKEN) && reruns > 0) {
       return run(task, reader, reruns - 1, micros, now);
     }
     if (admission.refusal() != null) {
       return refuse(admission.refusal());
+    }
+    // A fact keeps its results anyway. A replay would not know that effects may have left before.
+    if (admission.isLeftToReplay()
+        && task.program != null
+        && !task.program.isFact()
+        && !task.again) {
+      Action left = commit(header, Run.LEFT_TO_REPLAY.withReads(task.input, Reads.NONE), task);
+      admission.replay(left);
+      return new Committed(left);
     }
     for (Call call : task.origin instanceof Origin.Request ? run.calls() : List.<Call>of()) {
       int target = parts.catalog().targetOf(call);

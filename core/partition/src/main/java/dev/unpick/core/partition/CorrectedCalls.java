@@ -13,8 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The calls that repairs have changed or withdrawn while they waited. Such a call has no revision,
- * so a redo has no other way to find it if its caller loses that repair.
+ * The calls that repairs have changed, withdrawn or left to their replay while they waited. Such a
+ * call may have no revision, so a redo has no other way to find it if its caller loses that repair.
  */
 public final class CorrectedCalls {
   private static final int EXPECTED = 256;

@@ -132,6 +132,10 @@ final class Trails {
               : new Trigger.Read(
                   partition, cause.row(), Cells.first(cause.mask()), touch.position()));
     }
+    if (touch.index() == 0 && touch.action().run().isLeftToReplay()) {
+      add(shown, "It ran only in the repair, since it could have spoilt a repaired value.", null);
+      return null;
+    }
     boolean amended = touch.revision().trigger() instanceof Trigger.Amended;
     if (amended && touch.action().origin() instanceof Origin.Called call) {
       String fate =

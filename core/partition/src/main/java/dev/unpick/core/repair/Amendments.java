@@ -172,6 +172,11 @@ final class Amendments {
         kept.lane(), (_, rest) -> rest.remove(kept) && rest.isEmpty() ? null : rest);
   }
 
+  /** A call has been left to the replay. Any amendments to it come on top. */
+  void replay(Action call) {
+    guesses.amend(call, new Visit.Offer(call.run().input(), null));
+  }
+
   /** The latest amendment to a call that is about to run. */
   Message.@Nullable CallChange latestFor(Delivery delivery) {
     List<Kept> kept = keptFor(delivery);

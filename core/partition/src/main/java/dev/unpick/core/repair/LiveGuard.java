@@ -177,6 +177,16 @@ final class LiveGuard {
   }
 
   /**
+   * Whether a call that the seal must let in is to be left to the replay, since its live run could
+   * put a wrong value into what has switched. Only code that was deployed since has such calls.
+   */
+  boolean leavesToReplay(Taint taint, Action action, Run run, boolean amended) {
+    return !run.isCancelled()
+        && isAheadOfAnAddedCall(action)
+        && couldSpoilASwitch(action, run, taint, amended);
+  }
+
+  /**
    * Whether a waiting call is to run as it has been amended. One that has only waited for an absent
    * service runs as it was sent, so that the repair lists what it changes.
    */

@@ -407,6 +407,7 @@ public final class Repairs {
       return Admission.CLEAN;
     }
     var taints = new LinkedHashMap<RepairAttempt, @Nullable Taint>(4);
+    RepairAttempt replayer = null;
     for (RepairAttempt each : open.values()) {
       Taint taint = each.guard().inspect(run, told);
       if (action.isErasure() && run.input().equals(Action.WHOLE_KEY)) {
@@ -419,36 +420,12 @@ public final class Repairs {
           each.isApplying() ? each.guard().refusal(taint, action, run, again, amended, now) : null;
       // A partition that counts as absent may not have heard of the approval.
       if (refusal != null || taint.meetsSourcesSeal()) {
-        return new Admission(Objects.requireNonNullElse(refusal, Problem.UNDER_REPAIR), Map.of());
+        return Admission.refused(Objects.requireNonNullElse(refusal, Problem.UNDER_REPAIR));
       }
       taints.put(each, taint.isWrong() ? taint : null);
+      replayer = each.guard().leavesToReplay(taint, action, run, amended) ? each : replayer;
     }
-    return new Admission(null, taints);
-  }
-
-  /** The answer of {@link #admit}. */
-  public static final class Admission {
-    private static final Admission CLEAN = new Admission(null, Map.of());
-
-    /** Rows that it met have just been given their repaired values. It may run again at once. */
-    public static final Admission OVERTAKEN = new Admission(Problem.UNDER_REPAIR, Map.of());
-
-    private final @Nullable Problem refusal;
-    private final Map<RepairAttempt, @Nullable Taint> taints;
-
-    private Admission(@Nullable Problem refusal, Map<RepairAttempt, @Nullable Taint> taints) {
-      this.refusal = refusal;
-      this.taints = taints;
-    }
-
-    public @Nullable Problem refusal() {
-      return refusal;
-    }
-
-    /** Queues the action in each epoch in which it met wrong values. */
-    public void committed(Action action) {
-      taints.forEach((epoch, taint) -> epoch.guard().ran(action, taint));
-    }
+    return new Admission(null, taints, replayer);
   }
 
   /**
