@@ -13,7 +13,7 @@ A roofline here is [the rig](tuning-repairs.md#rooflines), warm, with free cores
 | `app exchange` | 8.0 | 4.0 | 3.8; 1.8 | 7.9 | 2.8 visits an action, of which half change nothing | Narrower and wider fronts, and [serial numbers on workers](drafting-in-bulk.md#serial-numbers) |
 | `app insurer` | 7.2 | 3.6 | 4.2; 2.6 | 8.2, one run | The two threads of `claims` | Scans from their records |
 | `app arena` | 27.7 | 14 | 14, cold; 4.0 | 19.0 | 100,000 visits of one key. No design for that key could gain over 1.6 times | [One hot key](hot-keys.md) |
-| `fan-in` | 6.5 | 3.2 | 3.5; 3.4 | 6.1 | Three partitions' threads | [The front](hot-keys.md#the-front) |
+| `fan-in` | 6.5 | 3.2 | 3.5; 3.4 | 6.1, and 6.8 in one later run | Three partitions' threads | [The front](hot-keys.md#the-front) |
 | `look-ups` | 5.1 | 2.5 | 3.9; 1.2 | 5.0, one run | Six partitions' threads, and 1.5 executions an action | [Less speculation](drafting-in-bulk.md#what-did-not) |
 | `queue` | 11.7 | 5.8 | 4.8; 1.8 | 9.1, one run | One key's visits, at 65 µs each | [One hot key](hot-keys.md) |
 
@@ -26,5 +26,6 @@ So for `insurer`, `fan-in` and `look-ups` the target lies below what this engine
 
 Three figures are worse, and were not traced, since wrong answers came first. In single runs, `insurer` had a p99 of 242 ms against 133, and `tpcc` refused a new order for 11 s, or 23 s if it ended rejected.
 In `outage --down billing`, 2,900 to 3,900 writes away from the damage were refused for a moment, against 420 to 510.
+`tpcc --scale 0.15 --rate 1500` on eight busy cores, one run of 18 s, refused an accepted order for 0.6 s at most, so it does not show the 11 s. It held a rejected one for 14 s, which is probably [the known wait](bugs/K46-rejections-wait.md): TPC-C rejects one order in a hundred, after it has looked up prices.
 
 `ScenarioWorkTest` counts that the thread's reads and log bytes for an action are the same at two sizes, eight times apart.
