@@ -39,6 +39,12 @@ larger page was then split in memory and never stored, so a later leader followe
 No overtaker is among them: that story ended without one on all 20 seeds that we tried. Its backup has logs and no snapshot.
 Under `faketime` the backup's folder needs `NO_FAKE_STAT=1`, or every draft looks abandoned.
 
+**The data of 0.7.0** is written by one script, `lab/upgrade/store`, since the steps for 0.6.0's database had not been kept. Its rows and history equal those of 0.6.0 but for ids and random tokens.
+New are erasures, a database with rules, and a backup with bases.
+To get a closed slice we first ran the site's story at dates five years apart. The manifests showed that none had closed: keys age by the leaders' uptime, and not by the date.
+Its first part now has the slices of seconds that fault runs use. So its closed runs still have their idempotency keys.
+The loss in its stores leads to a `holding-unknown`, which earlier releases did not have. The test allows that question for this data alone.
+
 ## The upgrade check
 
 The folders are small, and no check ran two releases together. `lab/upgrade/run` does both.

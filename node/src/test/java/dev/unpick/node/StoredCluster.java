@@ -186,6 +186,7 @@ final class StoredCluster implements AutoCloseable {
     try (exchange) {
       JsonNode body = Json.MAPPER.readTree(exchange.getRequestBody());
       if (carrierIsBusy) {
+        exchange.getResponseHeaders().add("Retry-After", "600");
         exchange.sendResponseHeaders(429, -1);
         return;
       }

@@ -14,36 +14,48 @@ import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
 /**
- * Writes a data folder for {@link StoredDataTest} into a new zip file. The nodes stop once, which
- * checkpoints everything, and then crash, which leaves later work in the Raft log alone. A second
- * argument names the class of another story: {@link StoredOrders} or {@link StoredSite}.
+ * Writes a data folder into a new zip file. The nodes stop, which checkpoints everything, and then
+ * crash, which leaves later work in the Raft log alone. The arguments are the file, a story's
+ * class, and the date of each of its parts.
  */
 final class StoredDataWriter {
   private StoredDataWriter() {}
 
   static void main(String[] arguments) throws Exception {
     Path folder = Files.createTempDirectory("stored");
-    int exit =
-        new ProcessBuilder(
-                ProcessHandle.current().info().command().orElseThrow(),
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                arguments.length > 1 ? arguments[1] : Story.class.getName(),
-                folder.toString())
-            .inheritIO()
-            .start()
-            .waitFor();
-    if (exit != 0) {
-      throw new IllegalStateException("The story failed. Its data is in " + folder);
+    for (int part = 0; part < arguments.length - 2; part++) {
+      var story =
+          new ProcessBuilder(
+              ProcessHandle.current().info().command().orElseThrow(),
+              "--enable-native-access=ALL-UNNAMED",
+              "-cp",
+              System.getProperty("java.class.path"),
+              arguments[1],
+              folder.toString(),
+              String.valueOf(part));
+      story.environment().putAll(clockAt(arguments[2 + part]));
+      if (story.inheritIO().start().waitFor() != 0) {
+        throw new IllegalStateException("The story failed. Its data is in " + folder);
+      }
     }
     pack(folder, Path.of(arguments[0]));
     Folders.delete(folder);
+  }
+
+  /** A test on a machine whose clock is behind the data's would wait for retries to fall due. */
+  private static Map<String, String> clockAt(String date) {
+    return Map.of(
+        "LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1",
+        "FAKETIME", "@" + date + " 00:00:00",
+        "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX", "0",
+        "NO_FAKE_STAT", "1");
   }
 
   /** Leaves out the keys, and the working files that a start deletes unread. */

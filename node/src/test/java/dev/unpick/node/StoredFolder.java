@@ -9,11 +9,14 @@ import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.TimeRange;
+import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -27,6 +30,25 @@ final class StoredFolder {
   StoredFolder(String release, long writtenUntil) {
     this.release = release;
     written = new TimeRange(0, writtenUntil);
+  }
+
+  /**
+   * Writes the texts of {@link StoredOrders}' data, to be checked against the story. The arguments
+   * are its folder, and a date after its writing.
+   */
+  static void main(String[] arguments) throws IOException {
+    Path texts = Path.of(arguments[0]);
+    long until = TimeUnit.DAYS.toMicros(LocalDate.parse(arguments[1]).toEpochDay());
+    var stored = new StoredFolder(texts.getFileName().toString(), until);
+    Path folder = Files.createTempDirectory("stored");
+    unpack(Files.newInputStream(texts.resolve("data.zip")), folder);
+    try (StoredCluster cluster = StoredOrders.open(folder)) {
+      cluster.awaitLabel("o5", "o5-250");
+      Files.writeString(texts.resolve("rows.txt"), rows(cluster.client.inspect()));
+      Files.writeString(texts.resolve("history.txt"), stored.history(cluster.client.inspect()));
+    }
+    Folders.delete(folder);
+    System.exit(0);
   }
 
   static String rows(Inspector inspector) {
@@ -95,7 +117,11 @@ final class StoredFolder {
   }
 
   void unpack(Path folder) throws IOException {
-    try (var zip = new ZipInputStream(resource("data.zip"))) {
+    unpack(resource("data.zip"), folder);
+  }
+
+  private static void unpack(InputStream archive, Path folder) throws IOException {
+    try (var zip = new ZipInputStream(archive)) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         Path file = folder.resolve(entry.getName());
         Files.createDirectories(file.getParent());

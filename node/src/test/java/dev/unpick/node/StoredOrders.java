@@ -71,7 +71,12 @@ final class StoredOrders {
     var story = new StoredOrders(open(folder));
     story.patchAndRun();
     story.leaveWorkOpen();
-    Thread.sleep(300); // An attempt that is in flight would keep the test waiting for minutes.
+    // An attempt that is in flight at the crash would await a decision.
+    StoredCluster.await(
+        "the carrier's refusal",
+        () ->
+            story.cluster.client.inspect().backlogs().partitions().stream()
+                .anyMatch(it -> !it.failure().isEmpty()));
     Runtime.getRuntime().halt(0);
   }
 

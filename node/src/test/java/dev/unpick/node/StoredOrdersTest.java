@@ -29,7 +29,8 @@ class StoredOrdersTest {
     "c61fad5d, 1712925000000000",
     "eb0069d9, 1712997000000000",
     "63cfa9c3, 1713060000000000",
-    "44460707, 1713138700000000"
+    "44460707, 1713138700000000",
+    "0.7.0, 1714608000000000"
   })
   void theyAreReadAndOutlastLaterRepairs(String release, long writtenUntil) throws Exception {
     var stored = new StoredFolder(release, writtenUntil);

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.backup.Backup;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Erasure;
 import dev.unpick.node.backup.ClusterRestore;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -19,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** If this fails, mend the code: what {@link StoredSite} wrote stands for users' disks. */
 @Timeout(240)
 @ParameterizedClass
-@ValueSource(strings = {"63cfa9c3", "44460707"})
+@ValueSource(strings = {"63cfa9c3", "44460707", "0.7.0"})
 class StoredSiteTest {
   @TempDir Path folder;
 
@@ -54,9 +56,14 @@ class StoredSiteTest {
     }
   }
 
-  private static void repairsFurther(StoredCluster cluster) {
+  private void repairsFurther(StoredCluster cluster) {
     assertThat(cluster.read("shop", "accounts", "ann", "owed").asLong()).isEqualTo(250 + 2500);
     cluster.awaitState(cluster.revoke("cake-bot", true), RepairView.State.DONE);
     assertThat(cluster.read("shop", "accounts", "ann", "owed").asLong()).isEqualTo(250 + 400);
+    if (release.equals("0.7.0")) {
+      StoredCluster.await(
+          "the erasure", () -> StoredSite.erasures(cluster).equals(List.of(Erasure.State.ERASED)));
+      assertThat(cluster.read("shop", "items", "jam", "price").isMissingNode()).isTrue();
+    }
   }
 }

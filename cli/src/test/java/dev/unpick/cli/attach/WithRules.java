@@ -35,13 +35,17 @@ abstract class WithRules extends OnPostgres {
   }
 
   void open(String schema, String rules) throws Exception {
+    openAsItIs(schema);
+    install(rules);
+  }
+
+  void openAsItIs(String schema) throws Exception {
     var catalog =
         new Catalog()
             .add(Attached.service("shop", List.of("billing.bill")), 1)
             .add(Shop.BANK, 1)
             .add(Billing.service(), 2);
     shop = new Shop(server.newDatabase(), schema, "test", catalog);
-    install(rules);
   }
 
   RuleSet compile(String rules) throws IOException, SQLException {

@@ -82,6 +82,7 @@ final class StoredPhases {
         case "crash-loop" -> stored.crashLoop();
         case "ending-alone" -> stored.endingAlone();
         case "effects-and-loss" -> stored.effectsAndLoss();
+        case "erasure" -> stored.erasure();
         default -> stored.datedPlan();
       }
       List<List<Batch>> logs = stored.unpick.cluster().groups().stream().map(Group::log).toList();
@@ -208,6 +209,18 @@ final class StoredPhases {
     shop.start();
     unpick.cluster().settle();
     unpick.as("later").call(TAKE, new Count("later", 5));
+  }
+
+  /** A plan is open. The shop has erased one of its tills, and is down for the order of another. */
+  private void erasure() {
+    for (String till : List.of("secret-early", "secret-late", "plain")) {
+      unpick.as("clerk").call(TAKE, new Count(till, 2));
+      unpick.as("bot").call(TAKE, new Count(till, 5));
+    }
+    unpick.plan("bot");
+    unpick.erase(List.of("shop"), "secret-early");
+    shop.stop(0);
+    unpick.startErasing(List.of("shop"), "secret-late");
   }
 
   /** A sound sale is dated after an order, by a clock that nobody has heard. */

@@ -54,7 +54,7 @@ final class StoredPhasesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"eb0069d9", "44460707"})
+  @ValueSource(strings = {"eb0069d9", "44460707", "0.7.0"})
   void eachRepairGoesOnFromItsPhase(String release) throws IOException {
     List<RepairView> repairs = upgrade(release + "/phases");
 
@@ -95,11 +95,33 @@ final class StoredPhasesTest {
         .forEach(till -> assertTaken(till, 0));
   }
 
-  @Test
-  void noCardIsChargedOrRefundedTwiceAfterALoss() throws IOException {
-    restart("44460707/effects-and-loss");
-    // The test kit numbers its idempotency keys from 1, as it did for the stored order.
+  /** The test kit numbers its idempotency keys from 1, as it did for the stored orders. */
+  private void skipStoredKeys() {
     Stream.generate(unpick::author).limit(10).forEach(_ -> {});
+  }
+
+  @Test
+  void erasuresOutlastAnOpenPlan_andEndOnTheirDate() throws IOException {
+    RepairView plan = upgrade("0.7.0/erasure").getFirst();
+    skipStoredKeys();
+    unpick.advance(Duration.ofSeconds(5));
+    unpick.apply(unpick.show(plan));
+
+    assertTaken("plain", 2);
+    assertThat(unpick.receivers().sent(CARD).stream().filter(it -> it.count() < 0)).hasSize(1);
+    assertThat(unpick.exists(StoredPhases.TILLS, "secret-early")).isFalse();
+    assertThat(unpick.exists(StoredPhases.TILLS, "secret-late")).isFalse();
+
+    unpick.questions().forEach(unpick::close);
+    unpick.advanceTo(unpick.erasure(2).goneMicros());
+    assertThat(unpick.placesOf("secret")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"44460707", "0.7.0"})
+  void noCardIsChargedOrRefundedTwiceAfterALoss(String release) throws IOException {
+    restart(release + "/effects-and-loss");
+    skipStoredKeys();
     unpick.revoke("bot");
     unpick.advance(Duration.ofHours(1));
 

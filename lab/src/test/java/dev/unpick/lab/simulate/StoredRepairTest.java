@@ -50,16 +50,31 @@ class StoredRepairTest {
     finish("44460707/" + name);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"plan", "stored-draft", "half-published", "outage", "loss"})
+  void andTheSevenths(String name) throws IOException {
+    finish("0.7.0/" + name);
+  }
+
   private void finish(String name) throws IOException {
     try (var file = getClass().getResourceAsStream("/stored/" + name + ".gz")) {
       StoredRepair stored = StoredRepair.read(Objects.requireNonNull(file));
       for (int seed = 0; seed < SEEDS; seed++) {
-        finish(stored, seed, name.endsWith("loss"));
+        finish(stored, seed, questionsOf(name));
       }
     }
   }
 
-  static void finish(StoredRepair stored, long seed, boolean hasLoss) {
+  /** Only a person can say which effects had left in what was lost. */
+  private static List<String> questionsOf(String name) {
+    if (name.equals("0.7.0/loss")) {
+      return List.of("OUTCOME_UNKNOWN", "MAYBE_SENT", "HOLDING_UNKNOWN");
+    }
+    return name.endsWith("loss") ? List.of("OUTCOME_UNKNOWN", "MAYBE_SENT") : List.of();
+  }
+
+  private static void finish(StoredRepair stored, long seed, List<String> questions) {
+    boolean hasLoss = !questions.isEmpty();
     var dice = new Dice(seed, "restart");
     MemoryCluster cluster = stored.restart(dice);
     var loss = StoredLoss.of(cluster, stored.stoppedAt());
@@ -95,10 +110,7 @@ class StoredRepairTest {
     var received = cluster.receivers().log().stream().map(each -> Received.of(each, 0)).toList();
     OutsideAudit.Report outside = audit.check(cluster.catalog(), stores, repairs, received);
     assertThat(outside.examples()).as("seed %d", seed).isEmpty();
-    // Only a person can say which effects had left in what was lost.
-    assertThat(outside.decisions().keySet())
-        .map(Enum::name)
-        .isSubsetOf(hasLoss ? List.of("OUTCOME_UNKNOWN", "MAYBE_SENT") : List.<String>of());
+    assertThat(outside.decisions().keySet()).map(Enum::name).isSubsetOf(questions);
   }
 
   static RepairView repair(MemoryCluster cluster, long id) {

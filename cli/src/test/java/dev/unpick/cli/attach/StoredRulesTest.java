@@ -1,0 +1,28 @@
+package dev.unpick.cli.attach;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.InputStream;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** If this fails, mend the code: what {@link StoredJournal} wrote stands for users' databases. */
+class StoredRulesTest extends WithRules {
+  /** It has rules, an undo and an erasure. Ann's order is packed, and Bob's waits for that. */
+  @Test
+  void aDatabaseOfRelease070IsRepairedByItsRules() throws Exception {
+    try (InputStream dump = getClass().getResourceAsStream("release-0.7.0.sql")) {
+      openAsItIs(new String(dump.readAllBytes(), UTF_8) + "reset search_path");
+    }
+    assertThat(shop.faults()).isEmpty();
+
+    shop.revoke("bot");
+    keepAll();
+
+    assertThat(shop.rows("items")).containsExactly("(jam,50,96)", "(tea,100,96)");
+    assertThat(shop.rows("orders")).containsExactly("(ann,ann,,150)", "(bob,bob,,150)");
+    assertThat(shop.rows("bills")).containsExactly("(ann,ann,ann,150)", "(bob,bob,bob,150)");
+    assertThat(paid()).isEqualTo(Map.of("ann", 150L, "bob", 150L));
+  }
+}
