@@ -72,3 +72,16 @@ it was never revoked, and no look-up was repaired. The harness now takes the tim
 sent `principals` to nodes that knew only `principal`. More shims would grow with each release. The earlier release's `lab faults` could give the orders, but its acknowledgements would end with it.
 So the earlier release's commands give a fixed list of orders, and `--upgrade` keeps the harness to writes, reads, grants and the feed until the nodes have changed. Requests in flight still cross the upgrade.
 The list has each kind of order that the random operator gave, but for discards and decisions on a plan, and its stop can come too late.
+
+### The runs before 0.7.0
+
+All had the defaults: 1.2 million actions of history and 1,000 writes a second, on a busy machine. The last five ran side by side. 0.7.0's stored data is of that commit too.
+
+| From | To | Seed | Verdict |
+|---|---|---|---|
+| 54952cf; c61fad5d; eb0069d9 | d3679966e | 1217225719; 1276184; 1633910118 | Right |
+| 44460707 | 3427ca631 | 1551526197 | Right, for the first time. The script had hung on a lapsed approval |
+| 54952cf; 63cfa9c3; 44460707 | d372036f2 | 833121804; 2878916941; 2088918976 | Right |
+| eb0069d9 | d372036f2 | 1863529830 | None. [A repair ended before its stop](replaced-tests.md#two-races-in-the-upgrade-checks-orders) |
+| eb0069d9 | 56d1598df | 1793614826 | Right, with that race lost on purpose |
+| **54952cf; c61fad5d; eb0069d9; 63cfa9c3; 44460707** | **71b920592** | 3144222314; 238716809; 1896829224; 1235714630; 436125623 | **Right**, in 1.3 to 1.8 million actions each |
