@@ -583,3 +583,25 @@ The run revokes agents just before the switch, and their writes are meant to be 
 ## A call that is left to the replay
 
 `ReportsAreExact` now also lets `why` end at [such a call](added-calls-and-the-seal.md#after-a-deployment-in-the-outage), if its record has the mark and that repair first ran it. No ruling names it, and nothing that it rests on need have changed.
+
+## The second reading before 0.7.0
+
+By a model that wrote none of the product, of every change to a check from "A lost discarding" on. Verdicts in bold are open.
+
+| Check | Verdict |
+|---|---|
+| `RepairVerifierTest`, a lost discarding | Stricter. The old case demanded the bug. `verify`'s allowance is back for what 0.6.0 stored |
+| `ReplacedLeaderTest` | Stricter. Two planted faults fail it |
+| `SerialsThroughFailoversTest`, `SerialsTest`, `PlansTakeNoNumbers` | They follow the changed promise. **The simulator does not bound the gap,** which the manual puts at two seconds' numbers |
+| `ResumeSimulationTest`, both cases | As strict. The one of three voters still fails if nobody is asked for a promise |
+| `SimulationTest`'s floor | The old one rested on one seed. The new one has those seeds too, and the same floor for each |
+| `MemoryCluster.settle`, `ReviewsEnd` | Right. Each gives more time only for a back-off or for progress, and the end is judged as before |
+| Oracle: `mayBeAheadOfParent` | Weaker beside an unfinished repair, and needed. **`verify` does not count such a call as a gap,** nor did it those with another input |
+| `LifecycleTest`, `LateStartTest` | As strict for what they promise |
+| `ErasedStaysErased`, the simulator's `Desk` | Stricter |
+| `LimitsHold` | Right for what left under the old approval. **It does not show that nothing more leaves after a lapse,** and did not before |
+| `LossesAreTold` | Right: the value must be one that the source gave before its loss. That may also have been in an earlier epoch. Seed 66 of `--losses` still catches `lost-writes-readers-replayed` |
+| `lab/upgrade/run`'s two retries | As strict. They only repeat orders to the earlier release |
+| `switch_unserved` | Weaker by the writes of revoked agents, who are owed no service |
+
+Another has read the change to `MovesArePermitted`. The three narrowed excuses have since passed upgrades from four releases.
