@@ -605,3 +605,8 @@ By a model that wrote none of the product, of every change to a check from "A lo
 | `switch_unserved` | Weaker by the writes of revoked agents, who are owed no service |
 
 Another has read the change to `MovesArePermitted`. The three narrowed excuses have since passed upgrades from four releases.
+
+## A holding that is unknown
+
+`lab faults --restores` (seed 245207163659792) called a posting wrong. It had reached the ledger 0.1 s before the cut, its answer was lost, and later repairs had changed it. So it awaited a decision as `holding-unknown`, with nothing shown as sent.
+The [manual](../docs/operate/after-a-loss.md) says that such an effect may stand in any of its forms. `EffectCheck` had demanded that the question show the one that stands. It now accepts, for that cause alone, a form that the effect has had.

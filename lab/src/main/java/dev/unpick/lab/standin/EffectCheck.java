@@ -3,6 +3,7 @@ package dev.unpick.lab.standin;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.lab.standin.OutsideHistory.Course;
 import dev.unpick.lab.standin.OutsideHistory.State;
+import dev.unpick.core.outbox.Cause;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
@@ -272,6 +273,7 @@ public final class EffectCheck {
           State right = ahead(token, Long.MAX_VALUE).getFirst();
           if (!isSettled(token)
               && !matches(standing, right)
+              && !mayStandInThatForm(token, standing)
               && questions.about(token).stream()
                   .noneMatch(
                       it ->
@@ -281,6 +283,12 @@ public final class EffectCheck {
             findings.wrong("An effect stands that should be " + right.effect(), standing);
           }
         });
+  }
+
+  /** A person is asked what its receiver holds, and told that it may be any form that it has had. */
+  private boolean mayStandInThatForm(String token, Held standing) {
+    return questions.about(token).stream().anyMatch(it -> it.cause() == Cause.HOLDING_UNKNOWN)
+        && ahead(token, 0).stream().anyMatch(it -> matches(standing, it));
   }
 
   private void compareRight(String token, Course course) {

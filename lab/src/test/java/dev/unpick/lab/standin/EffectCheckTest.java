@@ -358,6 +358,17 @@ class EffectCheckTest {
   }
 
   @Test
+  void oneAboutAnUnknownHoldingExplainsEachFormThatItHad_andNoOther() {
+    OutsideHistory history = history("label", "12", "11", "10");
+    OpenQuestions asked = asking(ID, Cause.HOLDING_UNKNOWN, null, "10");
+
+    assertThat(errors(history, asked, sent("label", 0, "12"))).containsExactly(0L, 0L, 0L);
+    assertThat(errors(history, asked, sent("label", 0, "7"))).containsExactly(0L, 0L, 2L);
+    assertThat(errors(history, asking(ID, Cause.MAYBE_SENT, null, "10"), sent("label", 0, "12")))
+        .containsExactly(0L, 0L, 1L);
+  }
+
+  @Test
   void aQuestionExcusesNoStepThatWasNeverRight() {
     OpenQuestions asked = asking(ID, Cause.REFUSED, "7", "10");
     assertThat(errors(history("label", "12", "10"), asked, sent("label", 0, "7")))
