@@ -4,7 +4,18 @@ A model that wrote none of the product ran these on eight crowded cores, mostly 
 
 ## The scripts of earlier bugs
 
-SCRIPTS
+We ran 341 of the 405 scripts, on `8c4059c4a`, `107c062fd`, `77354aa41` and `00eb29e14`, and 334 were right at once. N3001 to N3010 were right again on `71b920592`.
+The 20 of N1101 to N1120 were run by another, and were right on `dbb1285b3`. So were the 43 of attached databases, twice, on commits that we did not note. K42 was not run, and is a known issue.
+
+[Two](patches/stale-scripts.patch) [patches](patches/n1113-script-answers-after-applying.patch) bring outdated ones up to today's manual.
+
+| Script | At first | Then |
+|---|---|---|
+| K4, K7 | Wrong and broken. Both predate the manual | Right, with the changes that their bugs' files had recorded |
+| K15, N1020 | Broken: no git history beside the build, and no qemu | Right, with those |
+| N1001 | Broken: a new build's start cache took longer than it waits | Right |
+| N14 | Out of time after 500 s | That run went on, and all 15 restores were right |
+| K41, the services take turns | **Wrong:** done after 127 s, where it allows 120. Its nine nodes took 18 s for each of seven turns | Not yet repeated |
 
 ## Fault runs
 
@@ -16,7 +27,15 @@ All had the shape `compact` and, but for the first, `--rate 500 --scale 0.02`.
 | `107c062fd` | `--restores` | 125729584573674 | 2 restores | 19,581 | Right |
 | `107c062fd` | `--replicas 5` | 134806989278946 | 27 | 128,233 | Right |
 | `77354aa41` | `--healing` | 158498692401884 | 26 | 121,109 | Right |
-FAULTS
+| `00eb29e14` | `--only upgrade,kill,pause --tls` | 95148092886613 | 3 | 171,091 | Right |
+| `00eb29e14` | `--backup` | 40208354747992 | 20 | 154,149 | **Wrong:** two `stalled_writes`, and nothing else |
+| `00eb29e14` | `--shape tidewell`, at 300 writes a second | | | | **Stopped by hand** after 90 s, with a stalled write |
+| `71b920592` | `--backup`, the same seed, on less crowded cores | 40208354747992 | | | Right. A try before it was void, since we deleted its folder |
+| `71b920592` | `--restores` | 245207163659792 | 2 restores | 28,582 | **Wrong by the check,** which [is mended](replaced-tests.md#a-holding-that-is-unknown). Those stores were not judged again |
+
+The retail demo was right from a fresh clone. The shape `fleet` was not run, and `tidewell` has no verdict.
+
+The two runs with stalls ran at the same time as two other clusters: over 30 nodes on eight cores. The stalls began when the 21 of `tidewell` had started, and followers then lost sight of a leader again and again. We take them for a lack of CPU, and have not proved it.
 
 ## The record of clients' requests
 
@@ -36,11 +55,27 @@ Not judged: the date on which erased bytes are gone, the size of a gap in serial
 
 | Commit | Seed | Settings | Writes | Verdict |
 |---|---|---|---|---|
-RECORDS
+| `8c4059c4a` | 185896 | `UPGRADE=1` | 4,771 | None. The script broke |
+| `8c4059c4a` | 125699 | `UPGRADE=1` | 25,338 | Wrong by two faults of the script |
+| `8c4059c4a` | 455573 | `SHAPE=ring` | 15,208 | Right |
+| `107c062fd` | | `lost-erasure` | | Right, after a slip in the script |
+| `107c062fd` | 532237 | `ord` resumed | 9,001 | **Wrong** |
+| `77354aa41` | 318803 | `ord` resumed | 8,311 | Right |
+| `77354aa41` | 603448 | `ord` and the coordinator resumed | 7,242 | Right |
+| `77354aa41` | 362063, 113064 | `SHAPE=ring`, by kills and by pauses | 13,245, 6,115 | Right. No repair took over six turns |
+| `00eb29e14` | 810024 | `erase` | | Right |
+| `00eb29e14` | 334433 | `UPGRADE=1` | 26,768 | Wrong by the model. The same record is right by the mended one |
+| `71b920592` | 561888 | The defaults | 11,466 | Right |
+| `71b920592` | 585854 | `SHAPE=split` | 11,229 | Right |
+| `71b920592` | 257489 | `SHAPE=free` | 12,189 | Right |
 
 **532237 was the product's.** An adjustment had bounced, and after a resume the operator truly gave the receiver's total. All of it was refunded, where 250 should have stayed. [`99a8fd7a0` fixes that](ask-what-the-receiver-holds.md#a-total-that-a-failure-had-split).
 
 In 125699 the script looked for the upgrade's order only in the audit's newest page, and now looks at once. It also did not know that what a person has left can be listed under the effect's id with a suffix. It still demands the `leave`.
+
+In 334433 an operator answered a question that a revocation had reopened, and that revocation was then stopped. The manual lets that answer stand, and so did Unpick. The model had ignored stopped revocations, and now demands the answer.
+
+In both upgrades the check of the new build took over three minutes on those cores.
 
 ## Planted faults
 
@@ -55,4 +90,6 @@ The ones that had not been seen caught, those that were refitted or added since 
 | `cluster/compensation-under-new-key` | Only as a hang: its compensations never ended, so the stores were not checked |
 | `redo-skips-a-repair` | `LostRepairTest`. It had planted nothing, since epochs are no longer numbered one by one, and is rewritten |
 | `ceiling-is-not-inherited` | `ReplacedLeaderTest`. **270 seeds of `--losses` missed it,** so `NoNumberIsIssuedTwice` has not been seen to fail |
-PLANTS
+| `draft-outlives-switch` | **Nothing:** not 249 seeds, and not `SlowJobsTest` |
+| `waiting-closes-decision` | **Nothing:** not 303 seeds of `--losses`, and not `EndingAloneTest`. That test no longer reaches its case, since a repair now publishes nothing while an older action waits. It would need an outage |
+| 55 others | The simulator, within 132 seeds, or the test that they name |

@@ -603,6 +603,8 @@ By a model that wrote none of the product, of every change to a check from "A lo
 | `LossesAreTold` | Right: the value must be one that the source gave before its loss. That may also have been in an earlier epoch. Seed 66 of `--losses` still catches `lost-writes-readers-replayed` |
 | `lab/upgrade/run`'s two retries | As strict. They only repeat orders to the earlier release |
 | `switch_unserved` | Weaker by the writes of revoked agents, who are owed no service |
+| `StoredRepairTest` | As strict for earlier data. Only the new sample of a loss may leave `holding-unknown` |
+| `ReportsAreExact` | Right. A path may end only at a call whose record says that it was left to the replay |
 
 Another has read the change to `MovesArePermitted`. The three narrowed excuses have since passed upgrades from four releases.
 

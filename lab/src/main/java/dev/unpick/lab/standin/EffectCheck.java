@@ -1,9 +1,9 @@
 package dev.unpick.lab.standin;
 
+import dev.unpick.core.outbox.Cause;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.lab.standin.OutsideHistory.Course;
 import dev.unpick.lab.standin.OutsideHistory.State;
-import dev.unpick.core.outbox.Cause;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
@@ -285,7 +285,9 @@ public final class EffectCheck {
         });
   }
 
-  /** A person is asked what its receiver holds, and told that it may be any form that it has had. */
+  /**
+   * A person is asked what its receiver holds, and told that it may be any form that it has had.
+   */
   private boolean mayStandInThatForm(String token, Held standing) {
     return questions.about(token).stream().anyMatch(it -> it.cause() == Cause.HOLDING_UNKNOWN)
         && ahead(token, 0).stream().anyMatch(it -> matches(standing, it));
