@@ -8,14 +8,14 @@ A checked run takes 2 to 7 minutes, and a scenario that ran once or in one pair 
 
 ## Targets
 
-A result names its commit unless it is the manual's. With one run, "met" and "missed" say only what that run did.
+A result is of the manual's commit, 5e89ff88, unless it names another or links to its source. With one run, "met" and "missed" say only what that run did.
 
 ### While services restart and zones fail
 
 | | Target | Result | Runs | |
 |---|---|---|---|---|
-| The fleet with kills: `repair_s` | 15 in each of five | 25 to 28 at dc92c751 | 3 | Missed |
-| Its p99 with a majority; least second; longest refusal | 0.7 s; 0.8; 5 s | 2.6 s; 0.50; 12 s at dc92c751 | 3 | All missed |
+| The fleet with kills: `repair_s` | 15 in each of five | 37, 23 and 31 | 3 | Missed |
+| Its p99 with a majority; least second; longest refusal | 0.7 s; 0.8; 5 s | 3.9 s; 0.50; 15 s | 3 | All missed |
 | `wide`: `repair_s`; `blocked_s` | 1.3 times the night's; 0.5 | 7.4, which is 1.9 times; 0.65 at 1ef11471 | 3 | Both missed |
 | Its p99 during; least second | 100 ms; 0.9 | 350 ms; 0.82 at 1ef11471 | 3 | Both missed |
 | `zone`: the longest write | 1,000 ms | 1,073 at dbb1285b and at 40e47dcc | 2 | Missed |
@@ -32,17 +32,17 @@ A result names its commit unless it is the manual's. With one run, "met" and "mi
 |---|---|---|---|---|
 | `night --scale 30`, checked | 45 s | | | Not measured. Scale 10 takes as long |
 | `night --scale 10` | 4 times as quick: 16 s | 45 at 78c04c3d, as part of `together` | 1 | Missed |
-| `night` | 2 times | 1.15 times at f09d0659 | 3 pairs | Missed |
+| `night` | 2 times | 1.19 times: 4.1 s against 4.8 | 3 pairs | Missed |
 | `tpcc` | 2 times: 20 s | 34 at 78c04c3d | 1 | Missed |
 | `app exchange` | 2 times | 1.01 times at 2059eb32 | 3 pairs | Missed |
 | `app arena` | 2 times | [1.5 times](hot-keys.md) | | Missed |
 | `app insurer` | 2 times: 3.6 s | 8.2 at dbb1285b | 1 | Missed, and perhaps slower |
-| `fan-in` | 2 times: 3.2 s | [6.1](hot-keys.md) | | Missed |
+| `fan-in` | 2 times: 3.2 s | 6.8 at 6822403e | 1 | Missed |
 | `look-ups` | 2 times: 2.5 s | 5.0 at 6ae8ab9b | 1 | Missed |
 | `queue` | 2 times: 5.8 s | 9.1 at 78c04c3d | 1 | Missed |
-| Live p99 during the night | 45 ms | 91 at f09d0659 | 3 | Missed |
-| The same at scale 10 | 75 ms | 231 in `together` | 1 | Missed |
-| The least second, in all of these | 0.95 | 0.93 in `together` and in one `app exchange`. The others had 0.95 or more | | Missed |
+| Live p99 during the night | 45 ms | 92, against 0.6.0's 90 | 3 pairs | Missed, with no gain |
+| The same at scale 10 | 75 ms | 231 in `together`, at 78c04c3d | 1 | Missed |
+| The least second, in all of these | 0.95 | 0.93 in `together` and in one `app exchange`, and 0.94 in one night. The others had 0.95 or more | | Missed |
 | The longest refusal, in all of these | 5 s | 23 s in `tpcc`, and [15 s in `app arena`](hot-keys.md). The others had at most 2.4 s | | Missed |
 
 ### Across the boundary
@@ -50,7 +50,7 @@ A result names its commit unless it is the manual's. With one run, "met" and "mi
 | | Target | Result | Runs | |
 |---|---|---|---|---|
 | 90,000 lines right, in the database and in billing | 60 s | 50 at dbb1285b | 1 | Met |
-| The application's throughput | 70% | 65% | 1, of five rounds | Missed |
+| The application's throughput | 70% | 65% at dbb1285b | 1, of five rounds | Missed |
 
 ### A year of use
 
@@ -68,16 +68,34 @@ The rows without a run are counts and sizes, from [thirty days](thirty-days.md#t
 
 ### Standing targets
 
+The pairs are [of 8c4059c4 and 78c04c3d](#standing-targets-in-turns).
+
 | | Target | Result | Runs | |
 |---|---|---|---|---|
-| `blocked_s` | 1 | At most 0.74 wherever no service was down | All | Met |
+| `blocked_s` | 1 | At most 0.74 without kills. 2.3 to 4.1 in the fleet with kills, and the outage's length in `outage` | All | Met, except while a service is down |
 | `peak_rate` | No worse than 0.6.0 | 206,250 against 178,125 | 1 pair | Met |
 | `chain` | The same | 3.5 s against 3.3. Its longest refusal was 68 ms against 11 | 1 pair | Too close to tell |
 | `together` | The same | 45 s, and 0.28 s for a small repair. The host spoilt the run of 0.6.0 | 1 | Not compared |
 | `outage` | The same | The repair's times are level. **Live writes fare worse in both pairs** | 2 pairs | Missed |
 | `heal` | The same | 3.6 and 3.0 s against 3.2 and 3.2 | 1 pair | Met |
-| Resident memory | The same | The largest node is within 1% in every pair. All nodes together took up to 3.5% more | 7 pairs | Met |
+| Resident memory | The same | The largest node is within 1% in every pair. All nodes together took up to 3.5% more | 10 pairs | Met |
 | What an operator waits for | 1 s each | A first `cost` takes 1.1 s, and a bulk decision is applied after 1.2 s. 0.6.0 took 1.1 and 1.4 s | 1 pair | Missed |
+
+## The manual's commit
+
+The night ran in turns with 44460707. The fleet and the first run of each application followed it on the same machine, without 44460707.
+The host was busier in the first round: 44460707 waited 150 s, and 5e89ff88's three scenarios 200 s. The other rounds waited under 9 s.
+
+| | `repair_s` | `blocked_s` | `drained_s` | p99 before, ms | p99 during | Least second | Longest refusal, s |
+|---|---|---|---|---|---|---|---|
+| `night`, 44460707 | 6.25, 4.84, 4.48 | 0.39, 0.25, 0.23 | 15.3, 12.2, 11.2 | 24, 15, 11 | 186, 90, 86 | 0.91, 0.97, 0.98 | 0.46, 0.20, 0.15 |
+| `night` | 4.48, 3.92, 4.08 | 0.25, 0.24, 0.22 | 10.3, 9.2, 9.8 | 15, 15, 13 | 170, 90, 92 | 0.94, 0.97, 0.97 | 0.29, 0.23, 0.23 |
+| The fleet, with 19, 15 and 25 kills | 36.8, 23.1, 31.3 | 2.3, 3.6, 4.1 | 51, 34, 42 | 377, 168, 121 | 6,357, 3,178, 3,850 with a majority | 0.23, 0.50, 0.65 | 21.2, 11.2, 15.3 |
+| `app factory` | 19.5 | 0.23 | 20.4 | 17 | 26 | 0.98 | 0.98 |
+| `app forum` | 9.77 | 0.20 | 9.9 | 13 | 35 | 0.99 | 0.19 |
+
+The night's gain in live p99, which [earlier pairs](#earlier-runs-in-turns) showed, did not come back. The fleet's p99 with a majority is higher in each run than in any of dc92c751,
+and so than in any of 44460707 beside it. Those ran on another host, so this is a warning and no comparison. It was not traced.
 
 ## Standing targets, in turns
 
@@ -119,6 +137,7 @@ In the outage, `edit`, `receive` and `scan` are now refused for 0.2 to 0.5 s, wh
 | The same, in 40 s | 78c04c3d | 4.32 | 82; 153 | 0.93 | 285 | 3,670 | At most 35 |
 | `zone` | dbb1285b | 6.29 | 70; 709 | 0.78 | 638 | 1,073, and 358 on the return | 304 |
 | | 40e47dcc | 4.69 | 49; 680 | 0.80 | 523 | 1,073, and 221 | 8 |
+| `fan-in` | 6822403e | 6.78 | 17; 35 | 0.99 | 304 | | 22 |
 | `look-ups` | 6ae8ab9b | 5.04 | 13; 43 | 0.98 | 209 | | 45 |
 | `app insurer` | dbb1285b | 8.21 | 21; 242 | 0.96 | 1,152 | | 63 |
 | `tpcc` | 78c04c3d | 33.8 | 15; 249 | 0.95 | **23,461** | | At most 16 |
