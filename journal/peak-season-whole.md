@@ -10,3 +10,5 @@ The likely cause has been mended since, and [a quarter of the size](peak-season-
 The quarter cannot say, since what broke grows with the partitions: each tariff row has 1,600 readers, and one coordinator hears from all. One machine cannot run it, since live traffic alone takes 64 cores.
 
 The smallest cluster is 24 machines of 8 cores in three zones, as before, and four that send. The two that load and check the histories start first and stay last. The others are held only for the two runs.
+
+The first run with the fault failed, as told below, and neither run could be checked. **So the same fault is run once more, on the build that mends what it found.** No smaller cluster showed that failure.
