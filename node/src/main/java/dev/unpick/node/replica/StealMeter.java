@@ -25,6 +25,9 @@ final class StealMeter {
   /** What an idle machine loses is the delay of its wake-ups, and says nothing of its capacity. */
   private static final double LEAST_WANTED = 0.1;
 
+  /** A machine that wants less of its time than this is not short of any, whatever it loses. */
+  private static final double SHORT_FROM = 0.75;
+
   private long[] last = {};
   private volatile double share;
   private volatile boolean slow;
@@ -53,7 +56,7 @@ final class StealMeter {
           wanted <= LEAST_WANTED * all ? 0 : (double) (now[STEAL] - last[STEAL]) / wanted;
       double smoothed = Double.isNaN(share) ? stolen : share + (stolen - share) / SMOOTHING;
       share = smoothed;
-      slow = smoothed >= (slow ? QUICK_SHARE : SLOW_SHARE);
+      slow = slow ? smoothed >= QUICK_SHARE : smoothed >= SLOW_SHARE && wanted >= SHORT_FROM * all;
     } else {
       share = Double.NaN; // Or a node that has just started would pass for quick on any host.
     }

@@ -112,6 +112,18 @@ class PacesTest {
     assertThat(own.problem(MEMBERS)).isNull();
   }
 
+  /** Machines that had little to do lost this much, and their leaders moved to and fro. */
+  @Test
+  void norIsStealWhileTheMachineHasTimeToSpare() {
+    pause(1, 0);
+    pause(2, 0);
+    rounds(1, 1, 1, 1);
+    spend(5, 50, 2);
+    spend(10, 8, 8);
+    spend(4, 10, 50);
+    assertThat(own.problem(MEMBERS)).isNull();
+  }
+
   @Test
   void aSlowNodeStandsLast() {
     pause(1, 200);
