@@ -55,3 +55,20 @@ a flood, and two small repairs behind one of 377,059 actions, of which one overt
 | A plan does not say that it will need two approvers. The first `apply` says so in a `lapse` line | Open. The guide describes it |
 | One real fix by hand came with four questions. One had 320 `likely` adds, on a counter that only an internal handler had written | Open. The reference describes it |
 | A question says "in the same direction" of an add of 700 to a counter that moved by -200 in all, if it matches one correction | Open. The reference describes it |
+
+## Two more, for 0.7.0
+
+The engine had since been profiled on the clinic and the telecom. Two new applications were written after that tuning, checked at a twentieth of their size, and then timed unchanged. Both declare their writes and calls.
+
+| | `app factory` | `app forum` |
+|---|---|---|
+| Damage | One line of each bill of materials is doubled | Half of the authors' followers are deleted |
+| What carries it on | A tree of calls into shared stocks, whose lots come and go | Scans, and many calls that only the replay makes |
+| Actions | 377,596 | 301,859 |
+| `repair_s` | 19.5 | 9.8 |
+| Live p99 before, and during | 17, 26 ms | 13, 35 ms |
+| Longest refusal | 982 ms | 187 ms |
+| Broken business rules before, and after | 753, 0 | 269,088, 0 |
+
+These are the first runs, one each, of 5e89ff88a on 32 cores. [The release's runs](runs-of-0.7.0.md) have any later ones. Neither ran on 0.6.0, so **no gain is known**.
+They repair 19,000 and 31,000 actions a second, against about 87,000 in the night, for which the engine was tuned. Neither has been profiled. In the small copies of `ScenarioWorkTest`, the factory visits each action three times, and the forum once.
