@@ -5,7 +5,7 @@ A model that wrote none of the product ran these on eight crowded cores, mostly 
 ## The scripts of earlier bugs
 
 We ran 341 of the 405 scripts, on `8c4059c4a`, `107c062fd`, `77354aa41` and `00eb29e14`, and 334 were right at once. N3001 to N3010 were right again on `71b920592`.
-The 20 of N1101 to N1120 were run by another, and were right on `dbb1285b3`. So were the 43 of attached databases, twice, on commits that we did not note. K42 was not run, and is a known issue.
+The 20 of N1101 to N1120 were run by another, and were right on `dbb1285b3`. So were the 43 of attached databases, on `8c4059c4a` and again after `500333815`. K42 was not run, and is a known issue.
 
 [Two](patches/stale-scripts.patch) [patches](patches/n1113-script-answers-after-applying.patch) bring outdated ones up to today's manual.
 
@@ -15,7 +15,7 @@ The 20 of N1101 to N1120 were run by another, and were right on `dbb1285b3`. So 
 | K15, N1020 | Broken: no git history beside the build, and no qemu | Right, with those |
 | N1001 | Broken: a new build's start cache took longer than it waits | Right |
 | N14 | Out of time after 500 s | That run went on, and all 15 restores were right |
-| K41, the services take turns | **Wrong:** done after 127 s, where it allows 120. Its nine nodes took 18 s for each of seven turns | Not yet repeated |
+| K41, the services take turns | **Wrong:** done after 127 s, where it allows 120. Its nine nodes took 18 s for each of seven turns | Right on `7432ed7b6` with less load: 98 s, and seven turns again |
 
 ## Fault runs
 
@@ -32,8 +32,9 @@ All had the shape `compact` and, but for the first, `--rate 500 --scale 0.02`.
 | `00eb29e14` | `--shape tidewell`, at 300 writes a second | | | | **Stopped by hand** after 90 s, with a stalled write |
 | `71b920592` | `--backup`, the same seed, on less crowded cores | 40208354747992 | | | Right. A try before it was void, since we deleted its folder |
 | `71b920592` | `--restores` | 245207163659792 | 2 restores | 28,582 | **Wrong by the check,** which [is mended](replaced-tests.md#a-holding-that-is-unknown). Those stores were not judged again |
+| `7432ed7b6`, with the mended check | `--restores`, the same seed | 245207163659792 | | | Right |
 
-The retail demo was right from a fresh clone. The shape `fleet` was not run, and `tidewell` has no verdict.
+The retail demo was right from a fresh clone of `7432ed7b6`. The shape `fleet` was not run, and `tidewell` has no verdict.
 
 The two runs with stalls ran at the same time as two other clusters: over 30 nodes on eight cores. The stalls began when the 21 of `tidewell` had started, and followers then lost sight of a leader again and again. We take them for a lack of CPU, and have not proved it.
 
@@ -68,6 +69,9 @@ Not judged: the date on which erased bytes are gone, the size of a gap in serial
 | `71b920592` | 561888 | The defaults | 11,466 | Right |
 | `71b920592` | 585854 | `SHAPE=split` | 11,229 | Right |
 | `71b920592` | 257489 | `SHAPE=free` | 12,189 | Right |
+| `7432ed7b6`, after the engine's last fix | 611444 | The defaults | 12,554 | Right |
+| `7432ed7b6` | 410186 | `SHAPE=split` | 9,961 | Right |
+| `7432ed7b6` | 789496 | `ord` resumed | 7,743 | Right |
 
 **532237 was the product's.** An adjustment had bounced, and after a resume the operator truly gave the receiver's total. All of it was refunded, where 250 should have stayed. [`99a8fd7a0` fixes that](ask-what-the-receiver-holds.md#a-total-that-a-failure-had-split).
 
