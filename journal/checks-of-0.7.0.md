@@ -19,7 +19,7 @@ The 20 of N1101 to N1120 were run by another, and were right on `dbb1285b3`. So 
 
 ## Fault runs
 
-All had the shape `compact` and, but for the first, `--rate 500 --scale 0.02`.
+But for the first and `tidewell`, all had `--rate 500 --scale 0.02`.
 
 | Commit | Form | Seed | Faults | Writes | Verdict |
 |---|---|---|---|---|---|
