@@ -612,3 +612,7 @@ Another has read the change to `MovesArePermitted`. The three narrowed excuses h
 
 `lab faults --restores` (seed 245207163659792) called a posting wrong. It had reached the ledger 0.1 s before the cut, its answer was lost, and later repairs had changed it. So it awaited a decision as `holding-unknown`, with nothing shown as sent.
 The [manual](../docs/operate/after-a-loss.md) says that such an effect may stand in any of its forms. `EffectCheck` had demanded that the question show the one that stands. It now accepts, for that cause alone, a form that the effect has had.
+
+## Copying a running node's folder
+
+`TestGroup.backUp` failed once in `DiskRuleTest.anAcknowledgedEntrySurvives`, when `reigns.tmp` was renamed between the listing and the copy. It now leaves out `*.tmp`. No assertion changes.
