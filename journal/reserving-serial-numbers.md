@@ -32,6 +32,7 @@ Letting such a run through unreserved would keep them starting at 1, but a name 
 
 - A quiet sequence has no gap at a failover. Each of its actions runs twice and takes two commits, and a later request can pass it meanwhile.
 - A busy one waits only while it picks up speed. In `SerialsTest`, under 100 of 5,000 actions did. A failover leaves a gap of up to two seconds' numbers.
+- A replay outruns that pace, and waited for commit after commit: `ScenarioWorkTest`'s `exchange` took 13 rounds, not 9. One that has to wait now sets aside eight times the recent use, and it takes 12. A least amount might save more, but would leave gaps in quiet sequences.
 - A batch no longer lists its numbers.
 
 ## Checks

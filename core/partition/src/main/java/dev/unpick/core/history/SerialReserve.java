@@ -18,6 +18,8 @@ import java.util.Objects;
 final class SerialReserve {
   private static final long PERIOD_MICROS = 1_000_000;
 
+  private static final int REPLAY_LEAD = 8;
+
   /** Its ceiling holds for every sequence that is below it. */
   static final String ANY = "\0any";
 
@@ -64,6 +66,15 @@ final class SerialReserve {
     lease.ceiling = Math.max(lease.ceiling, count) + more;
     ceilings.put(sequence, lease.ceiling);
     uncommitted.add(new Raise(lease, lease.ceiling, staging.openBatch()));
+  }
+
+  /** A replay has to wait. It can draw far more in one commit than live actions do. */
+  void raiseForReplay(String sequence, long count) {
+    Lease lease = Objects.requireNonNull(leases.get(sequence));
+    long lacking = count + REPLAY_LEAD * lease.usedLately - lease.ceiling;
+    if (lacking > 0) {
+      raise(sequence, count, lacking);
+    }
   }
 
   /** Sets numbers aside up to a count in {@linkplain #ANY any sequence}. */

@@ -210,6 +210,7 @@ public final class Serials {
     Granted granted = replayed.get(claim);
     long at = action.position().clock();
     if (granted == null && !mayIssue(sequence, 1, false)) {
+      reserve.raiseForReplay(sequence, count(sequence));
       return null;
     }
     if (granted == null || (granted.clock != UNDATED && granted.clock < at)) {
