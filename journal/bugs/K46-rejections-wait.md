@@ -35,7 +35,7 @@ That leaves fields which no handler declares. Switching those early would end th
 **No proof helps a ring.** In the script of K42, two services work one row out from each other's by look-ups, and the rejected request reads that row. Its right value hangs on the ring's last hop, whatever is declared.
 So the request waits as long as the replay takes. That costs a commit a hop, as writing the ring did: 40 s of history take about 40 s. Only a quicker replay can meet the 5 s.
 
-A [scout](../deep-chains.md) does that for chains of calls. This is how one could follow look-ups. It comes from reading the code, and **nothing of it is built or measured**.
+A [scout](../deep-chains.md) does that for chains of calls. [A patch](../patches/scout-follows-look-ups.patch) has it follow look-ups too.
 
 | Part | Design |
 |---|---|
@@ -45,4 +45,12 @@ A [scout](../deep-chains.md) does that for chains of calls. This is how one coul
 | Proof | It holds the low mark until the notices say the same. The notice's sweep finds the action, and is the moment to compare. A new leader visits each open one again |
 | Pace | That second visit must not count as a repeat, or the window narrows |
 
-One side of a ring is enough, since its drafts send real notices to the other. Tests that use a ring to make a repair slow would need another way.
+One side of a ring is enough, since its drafts send real notices to the other. 
+| K42's script, on a busy machine | Hops | Repair | The rejected request waited |
+|---|---|---|---|
+| 8c4059c4a | 5,565 | 69 s | 61 s |
+| With the patch | 3,558 | 1 s | 0.3 s |
+
+The load differed between those two runs. One more with the patch was right too, and its times were not kept. 100 fresh seeds passed, and nobody counted how many of them sent such a scout.
+
+**It is not in 0.7.0,** since it came after the formats were frozen, and adds a table. It has no test or planted fault, and has not met the formatter, the linters, the suites or the benchmarks. Tests that use a ring to make a repair slow may need another way.

@@ -73,7 +73,10 @@ final class TestGroup implements AutoCloseable {
 
   void backUp(String name) throws IOException {
     // A node that runs renames its temporary files, and reads none of them after a start.
-    FileUtils.copyDirectory(folder(name).toFile(), root.resolve(name + ".old").toFile(), file -> !file.getName().endsWith(".tmp"));
+    FileUtils.copyDirectory(
+        folder(name).toFile(),
+        root.resolve(name + ".old").toFile(),
+        file -> !file.getName().endsWith(".tmp"));
   }
 
   void rollBack(String name) throws IOException {
