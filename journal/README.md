@@ -141,12 +141,14 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 
 ## Since 0.6.0
 
+- [A newcomer follows the manual](a-newcomer-follows-the-manual.md)
 - [Repairing across a database's boundary](across-the-boundary.md)
 - [A call that the replay adds behind a waiting call](added-calls-and-the-seal.md)
 - [An outbox entry's parts](an-entrys-parts.md)
 - [After a loss, ask what the receiver holds](ask-what-the-receiver-holds.md)
 - [Merges, notices and what the collector copies](cheaper-merges.md)
 - [What a restart costs](cheaper-restarts.md)
+- [The checks before 0.7.0](checks-of-0.7.0.md)
 - [Upgrading by one coordinated restart](coordinated-restart.md)
 - [The coordinator deals with nodes](dealing-with-nodes.md)
 - [Doubt in a shared task](doubt-in-a-shared-task.md)
@@ -156,6 +158,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [A leader that may have missed something sends nothing](effect-gate.md)
 - [Erasure](erasure.md)
 - [Failures are found by node](failures-by-node.md)
+- [The figures of 0.6.0 and earlier](figures-of-0.6.0.md)
 - [A lost repair that had begun to publish is finished](finishing-a-lost-repair.md)
 - [Guarding what has switched in an outage](guarding-a-switch.md)
 - [History in slices](history-in-slices.md)
@@ -165,6 +168,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [Large repairs](large-repairs.md)
 - [The log says how far a backup goes](late-and-damaged-objects.md)
 - [A lineage in positions](lineage-in-positions.md)
+- [A source's notes of its readers, after a loss](lost-notes-of-readers.md)
 - [The engine's modules, and tests that run side by side](modules-and-quick-tests.md)
 - [Needless relapses](needless-relapses.md)
 - [Nobody needs to be up together](nobody-up-together.md)
@@ -173,10 +177,14 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [Other shapes of damage had become slower](other-damage-since-0.6.0.md)
 - [An overloaded source of look-ups](overloaded-look-ups.md)
 - [Peak season, with a coordinator that deals with nodes](peak-season-by-node.md)
+- [Peak season at its whole size](peak-season-whole.md)
 - [People's names and sessions](people-and-their-sessions.md)
 - [Both sides log a handover](recalling-handovers.md)
 - [Refusing what can mean two things](refusing-what-can-mean-two-things.md)
+- [The targets for a repair's speed](repair-targets.md)
+- [Reserving serial numbers](reserving-serial-numbers.md)
 - [Resuming from a leader that had been replaced](resuming-from-a-replaced-leader.md)
+- [The runs of 0.7.0, and its targets](runs-of-0.7.0.md)
 - [Two seeds that were right, but slow](slow-seeds.md)
 - [Pacers that follow the moment, not the past](tails-of-live-writes.md)
 - [Routine upkeep of an attached database](upkeep-of-attached-databases.md)

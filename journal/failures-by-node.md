@@ -78,6 +78,8 @@ So beside one last fellow, a node that pauses now keeps its own groups for 15 s 
 
 The 18 s are probably the starved node's surveys, which time out after a second. [A handover without one](patches/hand-over-without-a-survey.patch) took 8, 14 and 22 s in three of six runs on that full machine, and 24 s or more in the rest. That shows nothing, so it was not kept.
 
+On 24 idle machines that rule moved leaders without end, so a machine must now also be [at most a quarter idle](peak-season-whole.md#the-second-run).
+
 Steal itself cannot be made here, so only `PacesTest` has it, with that run's counts. **A wrong guess** was that the idle node had lost its leaders too.
 
 ## Where the targets stand
