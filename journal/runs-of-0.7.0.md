@@ -85,14 +85,15 @@ The pairs are [of 8c4059c4 and 78c04c3d](#standing-targets-in-turns).
 
 The night ran in turns with 44460707. The fleet and the first run of each application followed it on the same machine, without 44460707.
 The host was busier in the first round: 44460707 waited 150 s, and 5e89ff88's three scenarios 200 s. The other rounds waited under 9 s.
+The applications' second and third runs had another machine of that kind, and waited 7 and 29 s. The third were slower even before the repair.
 
 | | `repair_s` | `blocked_s` | `drained_s` | p99 before, ms | p99 during | Least second | Longest refusal, s |
 |---|---|---|---|---|---|---|---|
 | `night`, 44460707 | 6.25, 4.84, 4.48 | 0.39, 0.25, 0.23 | 15.3, 12.2, 11.2 | 24, 15, 11 | 186, 90, 86 | 0.91, 0.97, 0.98 | 0.46, 0.20, 0.15 |
 | `night` | 4.48, 3.92, 4.08 | 0.25, 0.24, 0.22 | 10.3, 9.2, 9.8 | 15, 15, 13 | 170, 90, 92 | 0.94, 0.97, 0.97 | 0.29, 0.23, 0.23 |
 | The fleet, with 19, 15 and 25 kills | 36.8, 23.1, 31.3 | 2.3, 3.6, 4.1 | 51, 34, 42 | 377, 168, 121 | 6,357, 3,178, 3,850 with a majority | 0.23, 0.50, 0.65 | 21.2, 11.2, 15.3 |
-| `app factory` | 19.5 | 0.23 | 20.4 | 17 | 26 | 0.98 | 0.98 |
-| `app forum` | 9.77 | 0.20 | 9.9 | 13 | 35 | 0.99 | 0.19 |
+| `app factory` | 19.5, 24.3, 35.2 | 0.23, 0.25, 0.28 | 20.4, 25.2, 36.4 | 17, 19, 36 | 26, 25, 45 | 0.98, 0.98, 0.97 | 0.98, 0.84, 1.52 |
+| `app forum` | 9.77, 11.4, 13.8 | 0.20, 0.19, 0.35 | 9.9, 11.6, 14.0 | 13, 15, 21 | 35, 34, 60 | 0.99, 0.98, 0.97 | 0.19, 0.18, 0.42 |
 
 The night's gain in live p99, which [earlier pairs](#earlier-runs-in-turns) showed, did not come back. The fleet's p99 with a majority is higher in each run than in any of dc92c751,
 and so than in any of 44460707 beside it. Those ran on another host, so this is a warning and no comparison. It was not traced.
