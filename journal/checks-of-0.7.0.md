@@ -34,7 +34,7 @@ But for the first and `tidewell`, all had `--rate 500 --scale 0.02`.
 | `71b920592` | `--restores` | 245207163659792 | 2 restores | 28,582 | **Wrong by the check,** which [is mended](replaced-tests.md#a-holding-that-is-unknown). Those stores were not judged again |
 | `7432ed7b6`, with the mended check | `--restores`, the same seed | 245207163659792 | | | Right |
 
-The retail demo was right from a fresh clone of `7432ed7b6`. The shape `fleet` was not run, and `tidewell` has no verdict.
+The retail demo was right from a fresh clone of `7432ed7b6`. `tidewell` was right there too, with 31 faults (seed 150905353147299). The shape `fleet` was not run.
 
 The two runs with stalls ran at the same time as two other clusters: over 30 nodes on eight cores. The stalls began when the 21 of `tidewell` had started, and followers then lost sight of a leader again and again. We take them for a lack of CPU, and have not proved it.
 
@@ -69,11 +69,16 @@ Not judged: the date on which erased bytes are gone, the size of a gap in serial
 | `71b920592` | 561888 | The defaults | 11,466 | Right |
 | `71b920592` | 585854 | `SHAPE=split` | 11,229 | Right |
 | `71b920592` | 257489 | `SHAPE=free` | 12,189 | Right |
-| `7432ed7b6`, after the engine's last fix | 611444 | The defaults | 12,554 | Right |
+| `7432ed7b6` | 611444 | The defaults | 12,554 | Right |
 | `7432ed7b6` | 410186 | `SHAPE=split` | 9,961 | Right |
 | `7432ed7b6` | 789496 | `ord` resumed | 7,743 | Right |
+| `8b41fc070` | 253985 | The defaults | | Right |
+| `8b41fc070` | 265879 | `ord` resumed | 9,185 | **Wrong,** by an untrue answer of the script |
 
 **532237 was the product's.** An adjustment had bounced, and after a resume the operator truly gave the receiver's total. All of it was refunded, where 250 should have stayed. [`99a8fd7a0` fixes that](ask-what-the-receiver-holds.md#a-total-that-a-failure-had-split).
+
+In 265879 a fee's question said to send it if the lost run's fee "has been taken back, or is to be". The script saw that fee standing, and answered `happened` 0.2 s after its reversal had arrived.
+A second reader agrees. The script is not mended, and a person could slip in the same way.
 
 In 125699 the script looked for the upgrade's order only in the audit's newest page, and now looks at once. It also did not know that what a person has left can be listed under the effect's id with a suffix. It still demands the `leave`.
 
