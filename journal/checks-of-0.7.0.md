@@ -17,6 +17,27 @@ The 20 of N1101 to N1120 were run by another, and were right on `dbb1285b3`. So 
 | N14 | Out of time after 500 s | That run went on, and all 15 restores were right |
 | K41, the services take turns | **Wrong:** done after 127 s, where it allows 120. Its nine nodes took 18 s for each of seven turns | Right on `7432ed7b6` with less load: 98 s, and seven turns again |
 
+## Fresh seeds
+
+| Commit | Seeds | Failed | What became of them |
+|---|---|---|---|
+| `8c4059c4a` | 5,140 | 7 | Fixed, the check's error, or a known wait |
+| `d372036f2` | 9,960 | 8 | The same, or a known cost |
+| Two commits in between | 6,322 | 1 | 693285858287, a write that waits in an outage. Not traced |
+| `8b41fc070`, the release's code | 10,262 | 8 | **Not traced** |
+
+Repeat one with `./unpick lab simulate --seeds 1 --seed N --trace`.
+
+| Seed | Check | It says |
+|---|---|---|
+| 601931913254 | `StateEqualsSerialReplay` | 23 errors after a resume. The first is a missing decision |
+| 601931914951 | `CellsSwitchWhole` | A cell was seen with a value that the check cannot explain |
+| 601931915689 | `EffectsOutliveDeployments` | No result stands for a booking |
+| 601931917116 | `SumsAreExact` | A repair's sum differs from what it moved |
+| 601931919077 | `RelapsesAreCounted` | A revision names repairs as withheld that the check does not expect |
+| 601931912103 | `EverythingEnds` | The work has no bound, after a resume |
+| 601931913485, 601931916966 | `OutagesHoldUpLittle` | A write waits in an outage |
+
 ## Fault runs
 
 But for the first and `tidewell`, all had `--rate 500 --scale 0.02`.
@@ -72,6 +93,7 @@ Not judged: the date on which erased bytes are gone, the size of a gap in serial
 | `7432ed7b6` | 611444 | The defaults | 12,554 | Right |
 | `7432ed7b6` | 410186 | `SHAPE=split` | 9,961 | Right |
 | `7432ed7b6` | 789496 | `ord` resumed | 7,743 | Right |
+| `f15e62812`, the release's code | 465724, 427485, 30458 | The defaults, `split` and `free` | 12,066, 12,788, 12,821 | Right |
 | `8b41fc070` | 253985 | The defaults | | Right |
 | `8b41fc070` | 265879 | `ord` resumed | 9,185 | **Wrong,** by an untrue answer of the script |
 

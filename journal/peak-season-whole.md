@@ -15,7 +15,7 @@ The first run with the fault failed, as told below, and neither run could be che
 
 ## The answer
 
-**At the second try, every write was served through the lost zone. Every aim for time is missed.**
+**At the second try, every write was served through the lost zone, and the result was right. Its corrections needed help to leave, and every aim for time is missed.**
 
     unpick lab bench peak-season --warm-up 60 --node-memory 12g --senders 4 --hosts ... --zones a,b,c [--faults]
 
@@ -34,7 +34,7 @@ So the columns show what holds, and their differences show little. The fault cut
 | Longest refusal, s | | 7.0 | 13.6 | 16.1 |
 | Unserved writes | 0 | 0 | **69,316** | 0 |
 | The zone had the coordinator's leader | | | No | Yes, half a minute before the order |
-| The check | | **Not made** | **Not made** | CHECKRESULT |
+| The check | | **Not made** | **Not made** | Right: 44.5 million actions, 25.5 million acknowledged writes, 3.1 million outside effects |
 
 Without a fault that is 128,000 actions a second, or 2.1 times [the quarter's](peak-season-by-node.md) 60,000. The aim was three times, and 945b6f96 had reached 161,000 with one sender. An unchecked run counts for nothing, but it shows no gain.
 

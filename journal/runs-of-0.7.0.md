@@ -22,7 +22,7 @@ A result is of the manual's commit, 5e89ff88, unless it names another or links t
 | `zone`: unserved writes | None | None | 2 | Met |
 | `failover` at 80% of the peak: the longest write | 500 ms | 799 at 40e47dcc. On a contended host 1,761, and 6,259 in a planned restart | 2 | Missed |
 | A slow node loses its leaders | In 5 s | [2.4 to 4.3 s in fault runs, and once 9.5](failures-by-node.md), on eight busy cores | | Not measured here |
-| `peak-season` on many machines | | [Its own entry](peak-season-by-node.md) | | Not measured here |
+| `peak-season` on many machines | | [A quarter](peak-season-by-node.md), and [the whole](peak-season-whole.md) | | Right at the second try, with help. Its aims are missed |
 
 ### Large repairs
 
@@ -31,7 +31,7 @@ A result is of the manual's commit, 5e89ff88, unless it names another or links t
 | | Target | Result | Runs | |
 |---|---|---|---|---|
 | `night --scale 30`, checked | 45 s | | | Not measured. Scale 10 takes as long |
-| `night --scale 10` | 4 times as quick: 16 s | 45 at 78c04c3d, as part of `together` | 1 | Missed |
+| `night --scale 10` | 4 times as quick: 16 s | 41. Two more runs met our limit of 380 s a run, one on a contended host, and gave no figures or verdict | 1 | Missed |
 | `night` | 2 times | 1.19 times: 4.1 s against 4.8 | 3 pairs | Missed |
 | `tpcc` | 2 times: 20 s | 34 at 78c04c3d | 1 | Missed |
 | `app exchange` | 2 times | 1.01 times at 2059eb32 | 3 pairs | Missed |
@@ -41,7 +41,7 @@ A result is of the manual's commit, 5e89ff88, unless it names another or links t
 | `look-ups` | 2 times: 2.5 s | 5.0 at 6ae8ab9b | 1 | Missed |
 | `queue` | 2 times: 5.8 s | 9.1 at 78c04c3d | 1 | Missed |
 | Live p99 during the night | 45 ms | 92, against 0.6.0's 90 | 3 pairs | Missed, with no gain |
-| The same at scale 10 | 75 ms | 231 in `together`, at 78c04c3d | 1 | Missed |
+| The same at scale 10 | 75 ms | 108, and 231 in `together` at 78c04c3d | 1 | Missed |
 | The least second, in all of these | 0.95 | 0.93 in `together` and in one `app exchange`, and 0.94 in one night. The others had 0.95 or more | | Missed |
 | The longest refusal, in all of these | 5 s | 23 s in `tpcc`, and [15 s in `app arena`](hot-keys.md). The others had at most 2.4 s | | Missed |
 
