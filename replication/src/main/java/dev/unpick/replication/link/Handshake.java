@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake {
   private static final String PROTOCOL = "unpick-link-";
-  static final String VERSION = PROTOCOL + 6;
+  static final String VERSION = PROTOCOL + 7;
   private static final String OTHER_RELEASE =
       "it runs another release of Unpick. This upgrade takes one full stop: stop every node, and"
           + " then start them all on the new release";

@@ -196,7 +196,7 @@ class LinksTest {
       socket
           .getOutputStream()
           .write(ByteBuffer.allocate(Frame.HEADER_BYTES).putInt(1 << 20).array());
-      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("unpick-link-6");
+      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("unpick-link-7");
       assertThat(callers).isEmpty();
     }
   }

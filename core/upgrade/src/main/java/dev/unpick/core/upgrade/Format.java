@@ -49,7 +49,9 @@ record Format(Paged first, List<Conversion> last) {
               (_, staging) -> ReplacedRows.convertSome(staging),
               List.of(ofCoordinator(StandingOrders::index))),
           // 5: release 0.6.0
-          new Format(Paged.NOTHING, List.of(ofPartitions(UnloggedHandovers::endHere))));
+          new Format(Paged.NOTHING, List.of(ofPartitions(UnloggedHandovers::endHere))),
+          // 6: release 0.7.0
+          new Format(Paged.NOTHING, List.of()));
 
   /** A conversion that takes several batches. */
   interface Paged {

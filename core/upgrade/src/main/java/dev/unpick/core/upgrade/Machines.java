@@ -36,6 +36,7 @@ public final class Machines {
       long term,
       long now,
       Workers workers) {
+    ValueFormat.requireLeadable(store);
     if (!ValueFormat.isOutdated(store)) {
       return group == Catalog.COORDINATOR
           ? new Coordinator(catalog, settings, store, term, now)

@@ -38,7 +38,7 @@ public final class Upgrade {
         Format.EARLIER.get(Math.toIntExact(ValueFormat.of(staging.store()) - ValueFormat.FIRST));
     if (!format.first().convertSome(group, staging)) {
       format.last().forEach(conversion -> conversion.convert(group, catalog, staging));
-      ValueFormat.markConverted(staging);
+      ValueFormat.markConverted(group, staging);
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
+import dev.unpick.core.coordinator.OrdersAfterCut;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Catalog;
@@ -54,6 +55,42 @@ class ValueFormatTest {
 
     assertThat(ValueFormat.isOutdated(store)).isFalse();
     assertThat(machine.drain(0).outputs()).hasAtLeastOneElementOfType(Output.Respond.class);
+  }
+
+  @Test
+  void aConvertedCoordinatorKeepsTheMarkerThatTheRestoreOf070Checks() {
+    convertFormat6As(Catalog.COORDINATOR);
+
+    assertThat(store.get(Spaces.META, MARKER)).isEqualTo(Codec.NUMBER.encode(6L));
+  }
+
+  @Test
+  void aConvertedPartitionDoesNot() {
+    convertFormat6As(1);
+
+    assertThat(store.get(Spaces.META, MARKER)).isEqualTo(Codec.NUMBER.encode(ValueFormat.CURRENT));
+  }
+
+  private void convertFormat6As(int group) {
+    var sixth = new Batch.Put(Spaces.META, MARKER, Codec.NUMBER.encode(6L));
+    store.apply(new Batch(1, 0, List.of(sixth), List.of(), List.of(), 0));
+    Upgrade.convertCopy(group, store);
+    assertThat(ValueFormat.of(store)).isEqualTo(ValueFormat.CURRENT);
+  }
+
+  @Test
+  void aCoordinatorThatALaterReleaseHasConvertedIsReadButNotLed() {
+    var staging = new Staging(store, 1, 4);
+    ValueFormat.markConverted(Catalog.COORDINATOR, staging);
+    store.apply(requireNonNull(staging.seal()));
+
+    assertThat(new OrdersAfterCut(store).compare(store).hasPeoplesOrders()).isFalse();
+    assertThatIllegalStateException()
+        .isThrownBy(
+            () ->
+                Machines.open(
+                    Catalog.COORDINATOR, new Catalog(), Settings.defaults("test"), store, 2, 0))
+        .withMessageContaining("values have format " + (ValueFormat.CURRENT + 1));
   }
 
   @Test
