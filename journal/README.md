@@ -150,6 +150,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [What a restart costs](cheaper-restarts.md)
 - [The checks before 0.7.0](checks-of-0.7.0.md)
 - [Upgrading by one coordinated restart](coordinated-restart.md)
+- [Changing formats after 0.7.0](format-changes.md)
 - [The coordinator deals with nodes](dealing-with-nodes.md)
 - [Doubt in a shared task](doubt-in-a-shared-task.md)
 - [Where an attached database's record can mean two things](doubts-in-attached-databases.md)
@@ -178,6 +179,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [An overloaded source of look-ups](overloaded-look-ups.md)
 - [Peak season, with a coordinator that deals with nodes](peak-season-by-node.md)
 - [Peak season at its whole size](peak-season-whole.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [People's names and sessions](people-and-their-sessions.md)
 - [Both sides log a handover](recalling-handovers.md)
 - [Refusing what can mean two things](refusing-what-can-mean-two-things.md)

@@ -74,7 +74,11 @@ class FrozenRecordsTest {
             members.add(shortName(plain) + "." + field.getName());
           } else if (!plain.isEnum() && !Modifier.isStatic(field.getModifiers())) {
             members.add(
-                shortName(plain) + "." + field.getName() + ": " + shortName(field.getGenericType()));
+                shortName(plain)
+                    + "."
+                    + field.getName()
+                    + ": "
+                    + shortName(field.getGenericType()));
             types.add(field.getGenericType());
           }
         }
