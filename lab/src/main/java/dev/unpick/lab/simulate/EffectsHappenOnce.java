@@ -62,6 +62,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
       Losses losses,
       Predicate<ActionId> isErased) {
     this.isErased = isErased;
+    audit.erased(isErased);
     this.losses = losses;
     heard = application.asHeard();
     changes =

@@ -99,7 +99,14 @@ final class Accounts {
       Name name = open.remove();
       Set<Course> courses = changed.remove(name);
       if (courses != null) {
-        enter(name, courses);
+        var twins = new LinkedHashSet<>(courses);
+        for (Course course : courses) {
+          if (history.isErased.test(course.id.action())) {
+            twins.remove(course);
+            enter(name, Set.of(course));
+          }
+        }
+        enter(name, twins);
         courses.forEach(course -> open.addAll(names(course)));
       }
     }

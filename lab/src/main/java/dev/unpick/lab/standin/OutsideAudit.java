@@ -3,6 +3,7 @@ package dev.unpick.lab.standin;
 import dev.unpick.core.outbox.Cause;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.api.EffectId;
@@ -124,6 +125,11 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
   /** Notes that a person has settled an effect, so that its receiver may differ from history. */
   public void resolved(EffectId effect) {
     resolved.add(effect);
+  }
+
+  /** These actions' keys have been erased, so each of their effects may be corrected by itself. */
+  public void erased(Predicate<ActionId> actions) {
+    history.isErased = actions;
   }
 
   /**

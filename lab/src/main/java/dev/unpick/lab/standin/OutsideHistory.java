@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +138,9 @@ final class OutsideHistory {
   @Nullable Course find(String token) {
     return byToken.get(token);
   }
+
+  /** An erased action's effect is paired with no other. */
+  Predicate<ActionId> isErased = _ -> false;
 
   Map<String, Course> byToken() {
     return Collections.unmodifiableMap(byToken);

@@ -54,7 +54,7 @@ final class Handovers {
     boolean isOnlyAsked = entry.words.question() != null && !reconciler.family.isUnderWay(entry);
     if ((!byPayload && entry.linkedTo != null && isOnlyAsked)
         || entry.words.question() == Cause.MAYBE_FAILED
-        || mayHaveGoneOn(entry)
+        || isNobodysTwin(entry)
         || reconciler.family.isWithdrawn(entry)
         || reconciler.family.isOneMessage(reconciler.family.originOf(entry), entry)) {
       return null;
@@ -69,6 +69,7 @@ final class Handovers {
   Run.@Nullable Effect word(Entry entry, Round round) {
     if (entry.held != null
         || entry.operation != null
+        || reconciler.isOfErasedAction(entry)
         || entry.words.question() != Cause.LEFT_BEFORE) {
       return null;
     }
@@ -88,15 +89,18 @@ final class Handovers {
     return entry.words.isLeft()
             || wouldEscape
             || takesNoTwin
-            || mayHaveGoneOn(entry)
+            || isNobodysTwin(entry)
             || fits(had(entry, byPayload), wanted, byPayload)
         ? null
         : wanted;
   }
 
-  /** Whether a lost history may have taken its next steps. A twin would take it at its word. */
-  private static boolean mayHaveGoneOn(Entry entry) {
-    return entry.doubts.isUnheard();
+  /**
+   * A lost history may have taken an entry's next steps, and a twin would take the entry at its
+   * word. An erased action takes no steps, so a twin's would be dropped with them, or make them.
+   */
+  private boolean isNobodysTwin(Entry entry) {
+    return entry.doubts.isUnheard() || reconciler.isOfErasedAction(entry);
   }
 
   /** What is being taken back can be nobody's twin, but it must go before another is sent. */

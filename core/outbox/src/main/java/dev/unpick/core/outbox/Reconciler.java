@@ -148,9 +148,13 @@ final class Reconciler {
    * Whether a repair or a person wants a step for it that may not leave, since its key is erased.
    */
   boolean isErased(Entry entry) {
-    return !(entry.listings.isEmpty() && entry.words.decisions().isEmpty())
-        && host.isErased(entry.key, entry.position())
+    return !(entry.listings.isEmpty() && entry.words.decisions().isEmpty() && entry.causedBy == 0)
+        && isOfErasedAction(entry)
         && !isPosting(entry);
+  }
+
+  boolean isOfErasedAction(Entry entry) {
+    return host.isErased(entry.key, entry.position());
   }
 
   /** The same for a change that is only drafted. */
