@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the packed transactions, on one connection. */
 public record Journal(Sql sql, Layouts layouts) {
   /** Of the schema {@code unpick}. Each chunk keeps the format in which it was packed. */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
   private static final int CHUNKS_PER_QUERY = 32;
   private static final int BYTES_PER_FETCH = 8 << 20;

@@ -25,6 +25,7 @@ public final class RuleSet {
 
   final Schema schema;
   private final Map<String, Draft> tables = new TreeMap<>();
+  private final Map<String, Set<String>> whole = new TreeMap<>();
   private final List<String> mistakes = new ArrayList<>();
 
   private static final class Draft {
@@ -132,6 +133,7 @@ public final class RuleSet {
     send.input().values().forEach(table::column);
     if (callees != null) {
       draftOf(name).send = SendCompiler.compile(table, send, callees);
+      whole.put(name, SendCompiler.wholeColumns(send, callees));
     }
   }
 
@@ -149,6 +151,6 @@ public final class RuleSet {
 
   /** The SQL that puts these in place of the rules that are installed. */
   public String script() {
-    return new RuleScript(schema, byTable()).text();
+    return new RuleScript(schema, byTable(), whole).text();
   }
 }

@@ -7,8 +7,10 @@ import dev.unpick.model.attach.Sending;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Checks a table's {@code send} against the handler that is to take its rows. */
 final class SendCompiler {
@@ -49,9 +51,22 @@ final class SendCompiler {
     return new Sending.Target(names[0], names[1], callee.keyField(), members);
   }
 
-  private static Sending.Type type(String member, JsonNode schema, Schema.Column column) {
+  /** The columns of a sound {@code send} that must never get decimal places. */
+  static Set<String> wholeColumns(RuleFile.Send send, Sending.Callees callees) {
+    JsonNode members = requireNonNull(callees.handlers().get(send.to())).input().path("properties");
+    return send.input().entrySet().stream()
+        .filter(it -> typeOf(members.path(it.getKey())).equals("integer"))
+        .map(Map.Entry::getValue)
+        .collect(Collectors.toSet());
+  }
+
+  private static String typeOf(JsonNode schema) {
     JsonNode types = schema.path("type");
-    String type = (types.isArray() ? types.path(0) : types).asText("string");
+    return (types.isArray() ? types.path(0) : types).asText("string");
+  }
+
+  private static Sending.Type type(String member, JsonNode schema, Schema.Column column) {
+    String type = typeOf(schema);
     boolean fits =
         switch (type) {
           case "string" -> true;

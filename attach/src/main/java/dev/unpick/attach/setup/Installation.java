@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import dev.unpick.attach.journal.Inbox;
 import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Principals;
+import dev.unpick.model.attach.Rule;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.CommandFailure;
@@ -217,6 +218,7 @@ public record Installation(
     return script
         .replace("${KIND}", resource("kind.sql").strip())
         .replace("${ENTRY}", Inbox.COLUMNS)
+        .replace("${MOST_CHILDREN}", Integer.toString(Rule.MOST_CHILDREN))
         .replace("${PINNED}", PINNED)
         .replace("${TRUNCATERS}", resource("truncaters.sql").strip())
         .replace("${TABLES}", resource("tables.sql").strip());

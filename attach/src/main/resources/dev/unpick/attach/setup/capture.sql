@@ -56,7 +56,28 @@ create or replace function unpick.guard() returns trigger language plpgsql secur
 declare
   who pg_catalog.text := unpick.admitted();
 begin
+  if unpick.lacks_name() then
+    perform unpick.refuse_name();
+  end if;
   return coalesce(new, old);
+end $$;
+
+-- The stack of calls in PostgreSQL's English words, or null if the role cannot have those. A SET clause
+-- would fail every call once the role has lost the right to that setting.
+create or replace function unpick.callers() returns text language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  spoken text := current_setting('lc_messages');
+  switches boolean := spoken <> 'C' and has_parameter_privilege('lc_messages', 'set');
+  stack text;
+begin
+  if switches then
+    stack := set_config('lc_messages', 'C', true);
+  end if;
+  get diagnostics stack = pg_context;
+  if switches then
+    spoken := set_config('lc_messages', spoken, true);
+  end if;
+  return case when stack ^@ 'PL/pgSQL function unpick.callers() line ' then stack end;
 end $$;
 
 -- The text of an update that is long, prepared, or inside a function. The last kind starts with
@@ -65,10 +86,12 @@ create or replace function unpick.statement() returns text
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   said text;
-  caller text;
+  caller text := unpick.callers();
   stamp text := extract(epoch from statement_timestamp());
 begin
-  get diagnostics caller = pg_context;
+  if caller is null then
+    return '?';
+  end if;
   caller := substr(caller, nullif(strpos(caller, E'\nSQL '), 0) + 1);
   if caller ^@ 'SQL statement "' then
     said := 'do;' || split_part(split_part(substr(caller, 16) || E'\nPL/', E'"\nPL/', 1), E'"\nSQL ', 1);

@@ -14,7 +14,7 @@ begin
   end if;
   if tg_event = 'table_rewrite' then
     perform unpick.watch(pg_event_trigger_table_rewrite_oid(),
-      case when pg_event_trigger_table_rewrite_reason() & 4 = 0 or unpick.only_casts(callers) then 'rewrite' else 'conversion' end);
+      case when pg_event_trigger_table_rewrite_reason() & 4 = 0 or unpick.only_casts(unpick.callers()) then 'rewrite' else 'conversion' end);
   elsif tg_event = 'sql_drop' then
     update unpick.layouts set dropped = true where rel = any (array(
       select objid from pg_event_trigger_dropped_objects() where object_type = 'table' and not is_temporary));
@@ -52,12 +52,4 @@ begin
   if tg_event = 'ddl_command_end' then
     perform unpick.guard_rules();
   end if;
-end $$;
-
--- These read PostgreSQL's own words. Where this is not allowed, the database's must be English.
-do $$
-begin
-  alter function unpick.statement() set lc_messages = 'C';
-  alter function unpick.follow_ddl() set lc_messages = 'C';
-exception when insufficient_privilege then
 end $$;

@@ -112,7 +112,7 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
           where (theirs.attrelid, mine.attrelid) = (family.oid, rel) and theirs.attnum > 0 and not theirs.attisdropped))
         order by family.oid))
       from family where family.oid <> rel having count(*) > 0), '{}')
-    || coalesce((select jsonb_build_object('rules', r.body) from unpick.rules r where to_regclass(r.rel) = describe.rel), '{}')
+    || coalesce((select jsonb_build_object('rules', r.body) from unpick.rules r where r.name = unpick.name_of(describe.rel)), '{}')
 $$;
 
 -- Whether every value of a column means the same in its next form. In a name, it must read the same too.

@@ -77,6 +77,9 @@ begin
       elsif watched and exists (select from pg_trigger where (tgrelid, tgname) = (target, '~unpick')) then
         execute format('drop trigger "~unpick" on %s', target);
       end if;
+      if watched then
+        perform unpick.keep_witness(target);
+      end if;
     else
       -- With a trigger for each row, postgres_fdw goes by addresses, which remote partitions share.
       perform unpick.keep_trigger(rel, case when rel = target then '!unpick' else '!unpick below' end,

@@ -1,8 +1,11 @@
 package dev.unpick.cli.attach;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.attach.rules.RuleFile;
+import dev.unpick.attach.rules.RuleSet;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Sessions;
 import dev.unpick.attach.setup.Survey;
@@ -11,6 +14,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The installation and the adapter have no more rights than a host gives its customers. */
 class HostedTest extends OnPostgres {
@@ -116,5 +121,62 @@ class HostedTest extends OnPostgres {
     assertThat(shop.rows("theirs")).isEmpty();
     assertThat(shop.inspect().backlogs().troubles()).isEmpty();
     assertThat(shop.faults()).isEmpty();
+  }
+
+  private void installSum() throws Exception {
+    RuleFile sum = RuleFile.parse("derive: {orders.total: sum(lines.pence)}".getBytes(UTF_8));
+    String script = RuleSet.compile(shop.own(), sum, List.of(), () -> null).script();
+    Installation.install(shop.own(), "shop", List.of("pool"), List.of(), script);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "alter table lines enable row level security, force row level security;"
+            + " create policy own on lines using (pence = current_setting('app.tenant')::int)",
+        "revoke select on lines from public, %s",
+        "revoke usage on schema public from public, %s; grant usage on schema public to clerk"
+      })
+  void aWriteCommitsThoughItsWitnessCannotRead(String obstacle) throws Exception {
+    attachAsOwner(
+        """
+        create table orders (id int primary key, total bigint);
+        create table lines (ord int references orders, n int, pence int, primary key (ord, n));
+        insert into orders values (1, 0); insert into lines values (1, 1, 5)
+        """);
+    installSum();
+    shop.admin.script(obstacle.formatted(dba));
+
+    shop.as("clerk", "create temporary table notes (id int)", "update orders set total = 5");
+    shop.settle();
+
+    assertThat(shop.rows("orders")).containsExactly("(1,5)");
+  }
+
+  @Test
+  void anInstallerMayStopBeingASuperuser() throws Exception {
+    attachAsOwner(ITEMS);
+    shop.admin.script("alter role %s superuser".formatted(dba));
+    Installation.install(shop.own(), "shop", List.of("pool"), List.of());
+    shop.admin.script("alter role %s nosuperuser".formatted(dba));
+
+    shop.as("bot", "do $$ begin " + BAD_PRICE + "; end $$");
+    shop.admin.script("alter table items alter stock type bigint");
+    shop.revoke("bot");
+
+    assertThat(shop.rows("items")).contains("(1,2.50,100,tea)");
+  }
+
+  @Test
+  void aPoolThatMustNameItsCallersDoesSoInAnExcludedTableToo() throws Exception {
+    attachAsOwner(ITEMS + "create table outbox (note text)");
+    install("shop", "--db", urlOfOwner(), "--require-name", "--exclude", "outbox");
+
+    assertThatThrownBy(() -> shop.as("pool", "insert into outbox values ('lost')"))
+        .hasMessageContaining("must name its caller");
+    shop.as(
+        "pool", "begin; set local unpick.principal = 'a'; insert into outbox values ('a'); end");
+    shop.as("clerk", "insert into outbox values ('b')");
+    assertThat(shop.rows("outbox")).containsExactly("(a)", "(b)");
   }
 }

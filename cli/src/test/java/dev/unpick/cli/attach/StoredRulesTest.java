@@ -16,6 +16,12 @@ class StoredRulesTest extends WithRules {
       openAsItIs(new String(dump.readAllBytes(), UTF_8) + "reset search_path");
     }
     assertThat(shop.faults()).isEmpty();
+    assertThat(shop.admin.texts("select needs ->> 'pence' from unpick.rules where name = 'bills'"))
+        .containsExactly("whole number");
+    assertThat(shop.admin.texts("select proconfig from pg_proc where proname ^@ 'witness_'"))
+        .singleElement()
+        .asString()
+        .contains("row_security=off");
 
     shop.revoke("bot");
     keepAll();
