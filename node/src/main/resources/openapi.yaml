@@ -1144,6 +1144,19 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/erasures/check:
+    post:
+      operationId: checkErasure
+      summary: The refunds and corrections that an order to erase would drop. It changes nothing
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Erase"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ErasureCheck"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/webhooks:
     get:
       operationId: listWebhooks
@@ -1592,6 +1605,7 @@ components:
     RestoreStatus: {x-record: dev.unpick.model.view.RestoreStatus}
     Erase: {x-record: dev.unpick.client.wire.Erasures$Erase}
     Erasure: {x-record: dev.unpick.model.view.Erasure}
+    ErasureCheck: {x-record: dev.unpick.model.view.ErasureCheck}
     ErasureListing: {x-record: dev.unpick.client.wire.Erasures$Listing}
     AddWebhook: {x-record: dev.unpick.client.wire.Webhooks$Add}
     AddedWebhook: {x-record: dev.unpick.client.wire.Webhooks$Added}

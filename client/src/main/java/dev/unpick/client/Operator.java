@@ -13,6 +13,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.Erasure;
+import dev.unpick.model.view.ErasureCheck;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.RestoreStatus;
@@ -145,6 +146,11 @@ public final class Operator {
   /** Nothing takes it back. The answer comes once the order is stored. */
   public CompletableFuture<Erasure> erase(Erasures.Erase order) {
     return client.call(token, "POST", "/v1/erasures", order, Erasure.class);
+  }
+
+  /** What the order would drop. It changes nothing. */
+  public CompletableFuture<ErasureCheck> checkErasure(Erasures.Erase order) {
+    return client.call(token, "POST", "/v1/erasures/check", order, ErasureCheck.class);
   }
 
   public CompletableFuture<Erasures.Listing> erasures(long beforeId, int limit) {

@@ -1,8 +1,8 @@
 // The orders to erase keys, and when each one's last byte is gone.
 
-import { get, post, session } from "./api.js";
-import { card, confirmWithReason, empty, field, h, region, table } from "./dom.js";
-import { count, plural, time } from "./format.js";
+import { get, newKey, post, session } from "./api.js";
+import { card, confirmWithReason, empty, field, h, put, region, table } from "./dom.js";
+import { count, plural, some, time } from "./format.js";
 
 const listed = (text, separator) =>
   text
@@ -10,17 +10,59 @@ const listed = (text, separator) =>
     .map((each) => each.trim())
     .filter(Boolean);
 
+const droppedRow = (each) =>
+  h(
+    "tr",
+    {},
+    h("td", {}, each.key),
+    h("td", {}, each.repair > 0 ? `Repair ${each.repair}` : "A decision"),
+    h("td", {}, `${each.service}.${each.kind}`),
+    h(
+      "td.number",
+      {},
+      Object.entries(each.money)
+        .map(([currency, sum]) => `${currency} ${sum.net}`)
+        .join(", "),
+    ),
+  );
+
+/** What the operator must have seen before an order is given. It is empty for most. */
+function warnings(order, { dropped, unavailable }) {
+  const listLike = order.keys.filter((key) => key.includes(","));
+  return [
+    listLike.length > 0 &&
+      h("p.holdup", {}, `“${listLike[0]}” is taken as one key, with its comma. Put each key on its own line.`),
+    dropped.length > 0 && [
+      h("p.holdup", {}, `This drops ${plural(dropped.length, "correction")}, which will never be sent.`),
+      table(["Key", "Owed by", "Kind", "#Sum"], dropped.map(droppedRow)),
+    ],
+    unavailable.length > 0 && h("p.holdup", {}, `More may be dropped in ${some(unavailable)}, which did not answer.`),
+  ].filter(Boolean);
+}
+
 function erase() {
   const places = h("input", { name: "places", required: true });
   const keys = h("textarea", { name: "keys", rows: 5, required: true, spellcheck: false });
+  const warned = h("div");
   const body = [
     h("p.banner.bad", {}, "No repair and no restore brings these rows back."),
     field("Where", places, "Services, or an attached database's tables as db.table, with commas between."),
     field("Keys", keys, "One on each line. The reason is kept, so name nobody in it."),
+    warned,
   ];
-  confirmWithReason({ title: "Erase keys", body, verb: "Erase" }, (reason, key) =>
-    post("erasures", { places: listed(places.value, ","), keys: listed(keys.value, "\n"), reason }, key),
-  );
+  let seen = "";
+  confirmWithReason({ title: "Erase keys", body, verb: "Erase" }, async (reason, key) => {
+    const order = { places: listed(places.value, ","), keys: listed(keys.value, "\n"), reason };
+    const check = await post("erasures/check", order, newKey());
+    const news = JSON.stringify([order.keys, check]);
+    const shown = warnings(order, check);
+    if (shown.length > 0 && news !== seen) {
+      seen = news;
+      put(warned, shown);
+      throw new Error("Nothing is erased yet. Read the above, and press Erase again to go on.");
+    }
+    await post("erasures", order, key);
+  });
 }
 
 const row = (erasure) =>

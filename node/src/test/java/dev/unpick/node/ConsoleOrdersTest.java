@@ -185,6 +185,18 @@ class ConsoleOrdersTest {
   }
 
   @Test
+  void keysWithACommaBetweenThemAreNotErasedAsOneUnseen() throws IOException {
+    start(Shop.SERVICES);
+    visit("cluster");
+    browser.click("Erase keys…");
+    browser.type("places", "shop");
+    browser.type("keys", "tea, jam");
+    browser.type("reason", "Asked");
+    browser.click("Erase");
+    browser.sees("is taken as one key", "Nothing is erased yet", "No key has been erased");
+  }
+
+  @Test
   void noAmendmentIsLost_andNoneIsAppliedUnseen() throws Exception {
     start(Shop.SERVICES);
     List<ActionId> actions =

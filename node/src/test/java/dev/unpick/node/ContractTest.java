@@ -324,6 +324,7 @@ class ContractTest {
         "{'result':'wrong','report':'%1$s','signer':'%1$s','reason':'r'}"
             .formatted("0".repeat(64)));
     assertThat(call(operator, "listVerifications", "1", "").path("entries")).hasSize(1);
+    call(operator, "checkErasure", "", "{'places':['shop'],'keys':['nobody'],'reason':'r'}");
     call(operator, "erase", "", "{'places':['shop'],'keys':['nobody'],'reason':'r'}");
     call(operator, "listErasures", "", "");
     call(operator, "listWebhooks", "", "");

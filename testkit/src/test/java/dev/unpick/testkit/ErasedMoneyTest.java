@@ -1,15 +1,23 @@
 package dev.unpick.testkit;
 
 import static dev.unpick.testkit.ErasedShop.BID;
+import static dev.unpick.testkit.ErasedShop.CHARGE;
 import static dev.unpick.testkit.ErasedShop.EVERYWHERE;
+import static dev.unpick.testkit.ErasedShop.PAY;
+import static dev.unpick.testkit.ErasedShop.POST;
 import static dev.unpick.testkit.ErasedShop.PRICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.DroppedCorrection;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Paging;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An erasure drops the erased key's corrections, and nobody else's. */
 class ErasedMoneyTest {
@@ -21,6 +29,42 @@ class ErasedMoneyTest {
     unpick.as("bot").set(PRICE, "tea", 300L);
     shop.call(BID, "ann", "lot", 10);
     shop.call(BID, "bob", "lot", 300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCheckAndTheOrderNameTheRefundThatIsDropped_plannedOrQueued(boolean isQueued) {
+    unpick.as("bot").set(PRICE, "tea", 300L);
+    shop.call(PAY, "ann", "1");
+    shop.call(PAY, "bob", "2");
+
+    unpick.receivers().behave(CHARGE, _ -> Outcome.notSent("Busy", 1_000_000));
+    long repair = (isQueued ? unpick.startRevoking("bot") : unpick.plan("bot")).id();
+    shop.pass(5);
+
+    List<DroppedCorrection> due = shop.inspect().checkErasure(EVERYWHERE, List.of("ann")).dropped();
+    assertThat(due)
+        .singleElement()
+        .returns("ann", DroppedCorrection::key)
+        .returns(repair, DroppedCorrection::repair);
+    assertThat(due.getFirst().money())
+        .hasEntrySatisfying("EUR", it -> assertThat(it.net()).isEqualByComparingTo("-2.90"));
+    assertThat(unpick.startErasing(EVERYWHERE, "ann").dropped())
+        .containsExactly(due.getFirst().withoutKey());
+    shop.pass(2);
+    assertThat(shop.inspect().checkErasure(EVERYWHERE, List.of("ann")).dropped()).isEmpty();
+  }
+
+  @Test
+  void aPostingIsNamedIfItsReceiverIsErased_andNotIfItsSenderIs() {
+    unpick.as("bot").set(PRICE, "tea", 300L);
+    shop.call(POST, "ann", "1");
+    unpick.plan("bot");
+
+    assertThat(shop.inspect().checkErasure(List.of("shop"), List.of("ann")).dropped()).isEmpty();
+    assertThat(shop.inspect().checkErasure(List.of("billing"), List.of("ann")).dropped())
+        .singleElement()
+        .returns("entry", DroppedCorrection::kind);
   }
 
   @Test

@@ -6,8 +6,11 @@ import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.ReasonOption;
 import dev.unpick.client.wire.Erasures;
+import dev.unpick.model.api.Sum;
 import dev.unpick.model.view.Backlogs;
+import dev.unpick.model.view.DroppedCorrection;
 import dev.unpick.model.view.Erasure;
+import dev.unpick.model.view.ErasureCheck;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TextTable;
@@ -17,6 +20,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,6 +61,9 @@ public final class EraseCommand extends ConnectedCommand {
       description = "Only print the keys as they were read, and what is unfinished.")
   private boolean checkOnly;
 
+  record Checked(
+      List<String> places, List<String> keys, String reason, List<DroppedCorrection> dropped) {}
+
   record Shown(Erasure erasure) implements Judged {
     @Override
     public int exitCode() {
@@ -73,12 +83,23 @@ public final class EraseCommand extends ConnectedCommand {
     }
     var order =
         new Erasures.Erase(List.of(places.split(",", -1)), List.copyOf(keys), reason.text());
+    ErasureCheck check = await(connection.operator().checkErasure(order));
+    warnOfDropped(terminal, check.dropped());
+    if (!check.unavailable().isEmpty()) {
+      terminal.warn(
+          "More may be dropped in %s, which did not answer."
+              .formatted(Words.some(check.unavailable())));
+    }
     warnOfWhatIsOwed(terminal, connection.inspector().backlogs());
     if (checkOnly) {
       keys.forEach(terminal::say);
-      return order;
+      return new Checked(order.places(), order.keys(), order.reason(), check.dropped());
     }
     Erasure erasure = await(connection.operator().erase(order));
+    List<DroppedCorrection> dropped = erasure.dropped();
+    Set<String> shown =
+        check.dropped().stream().map(DroppedCorrection::effect).collect(Collectors.toSet());
+    warnOfDropped(terminal, dropped.stream().filter(it -> !shown.contains(it.effect())).toList());
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (erasure.state() == Erasure.State.ERASING && System.nanoTime() - deadline < 0) {
       terminal.progress(
@@ -86,7 +107,35 @@ public final class EraseCommand extends ConnectedCommand {
       Thread.sleep(POLL);
       erasure = one(erasure.id(), await(connection.operator().erasures(erasure.id() + 1, 1)));
     }
-    return show(terminal, erasure);
+    return show(terminal, erasure.dropping(dropped));
+  }
+
+  private static void warnOfDropped(Terminal terminal, List<DroppedCorrection> dropped) {
+    if (dropped.isEmpty()) {
+      return;
+    }
+    var table = new TextTable("Key", "owed by", "kind", "sum", "effect");
+    for (DroppedCorrection each : dropped) {
+      table.add(
+          Objects.requireNonNullElse(each.key(), ""),
+          each.repair() == 0 ? "a decision" : "repair " + each.repair(),
+          each.service() + "." + each.kind(),
+          netText(each.money()),
+          each.effect());
+    }
+    String total = netText(Sum.byName(dropped.stream().map(DroppedCorrection::money)));
+    terminal.warn(
+        "This erasure drops %s%s. Let them go out first, or settle them by hand:%n%s"
+            .formatted(
+                Words.count(dropped.size(), "correction"),
+                total.isEmpty() ? "" : ", of " + total + " net",
+                table));
+  }
+
+  private static String netText(Map<String, Sum> money) {
+    return money.entrySet().stream()
+        .map(it -> it.getKey() + " " + it.getValue().net().toPlainString())
+        .collect(Collectors.joining(" and "));
   }
 
   private static void warnOfWhatIsOwed(Terminal terminal, Backlogs backlogs) {

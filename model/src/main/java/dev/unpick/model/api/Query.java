@@ -18,6 +18,7 @@ import dev.unpick.model.view.Backlogs;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Change;
 import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DroppedCorrection;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.HandlerOutputs;
 import dev.unpick.model.view.OutsideCount;
@@ -208,6 +209,10 @@ public sealed interface Query extends Command {
   /** Answered with {@link Erased}, for those of the orders that the partition has taken. */
   record ShowErased(List<Long> stamps) implements Query {}
 
+  /** The outside steps that an erasure of some keys would drop. Answered with {@link Owed}. */
+  record ListOwed(List<String> places, List<String> keys, @Nullable String cursor)
+      implements Query {}
+
   /** Answered with {@link Queues}. */
   record ShowQueues() implements Query {}
 
@@ -282,6 +287,9 @@ public sealed interface Query extends Command {
   record Stands(Standing standing) implements Answer {}
 
   record Erased(List<ErasureCommand.Progress> items) implements Answer {}
+
+  record Owed(List<DroppedCorrection> items, @Nullable String next)
+      implements Answer, Listing<DroppedCorrection> {}
 
   record Callers(List<Called> items) implements Answer {}
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param heldBy what keeps history from expiring, and so moves that date, if anything does
  * @param refused why an attached database has kept some of the rows
  * @param unreached where copies may be that Unpick does not delete
+ * @param dropped the corrections that it has dropped. Only the answer to the order has them
  */
 public record Erasure(
     long id,
@@ -31,7 +32,27 @@ public record Erasure(
     long goneMicros,
     @Nullable String heldBy,
     List<String> refused,
-    List<String> unreached) {
+    List<String> unreached,
+    List<DroppedCorrection> dropped) {
+
+  public Erasure dropping(List<DroppedCorrection> corrections) {
+    return new Erasure(
+        id,
+        orderedMicros,
+        principal,
+        reason,
+        places,
+        keys,
+        state,
+        rows,
+        rowless,
+        waitingFor,
+        goneMicros,
+        heldBy,
+        refused,
+        unreached,
+        corrections);
+  }
 
   /** Only a resume or a restore takes it back, until the order has been repeated. */
   public enum State {

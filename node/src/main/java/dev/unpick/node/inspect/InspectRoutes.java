@@ -220,11 +220,7 @@ public final class InspectRoutes {
         Permission.OPERATE,
         endpoint(
             (cluster, in) -> {
-              Erasures.Erase order = in.exchange().body(Erasures.Erase.class);
-              if (Stream.concat(order.places().stream(), order.keys().stream())
-                  .anyMatch(Objects::isNull)) {
-                throw new IllegalArgumentException("places and keys must be texts, not null");
-              }
+              Erasures.Erase order = erasureOf(in);
               Cluster.BackupSpec backup = layout.get().backup();
               return cluster.erase(
                   new ErasureCommand.Erase(
@@ -233,6 +229,22 @@ public final class InspectRoutes {
                       order.keys(),
                       backup == null ? 0 : TimeUnit.MICROSECONDS.convert(backup.keep())));
             }));
+    routes.post(
+        "/v1/erasures/check",
+        Permission.OPERATE,
+        endpoint(
+            (cluster, in) -> {
+              Erasures.Erase order = erasureOf(in);
+              return cluster.checkErasure(order.places(), order.keys());
+            }));
+  }
+
+  private static Erasures.Erase erasureOf(Parameters in) {
+    Erasures.Erase order = in.exchange().body(Erasures.Erase.class);
+    if (Stream.concat(order.places().stream(), order.keys().stream()).anyMatch(Objects::isNull)) {
+      throw new IllegalArgumentException("places and keys must be texts, not null");
+    }
+    return order;
   }
 
   /** An action's record shows what it read in other services, so a scoped token cannot have it. */

@@ -1,16 +1,22 @@
 package dev.unpick.core.inspect;
 
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.api.ErasureCommand;
 import dev.unpick.model.api.ErasureCommand.Order;
 import dev.unpick.model.api.ErasureCommand.Progress;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.view.DroppedCorrection;
 import dev.unpick.model.view.Erasure;
+import dev.unpick.model.view.ErasureCheck;
+import dev.unpick.sdk.EffectKind;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Joins the coordinator's orders to erase with how far the partitions have got, and dates them. */
 record Erasing(Partitions partitions) {
@@ -32,6 +38,46 @@ record Erasing(Partitions partitions) {
   private static final String IN_POSTGRESQL =
       "PostgreSQL's dead rows until it vacuums, its WAL, standbys and backups, and what triggers"
           + " copy to other tables";
+
+  /** Gives the order. Its answer names the corrections that were still due. */
+  Erasure erase(ErasureCommand.Erase order) {
+    List<DroppedCorrection> due = check(order.places(), order.keys()).dropped();
+    return ask(order).getFirst().dropping(due.stream().map(DroppedCorrection::withoutKey).toList());
+  }
+
+  /** It passes over a place that is no service, and leaves it to the order to refuse that. */
+  ErasureCheck check(List<String> places, List<String> keys) {
+    List<Integer> concerned =
+        partitions.catalog.services().stream()
+            .flatMap(it -> owing(it, places, keys).boxed())
+            .toList();
+    // A plan's change to an effect includes what an earlier repair still owes, and is listed first.
+    var byEffect = new LinkedHashMap<String, DroppedCorrection>();
+    var gathering = new Gathering(partitions);
+    gathering.readAll(
+        concerned,
+        Integer.MAX_VALUE,
+        cursor -> new Query.ListOwed(places, keys, cursor),
+        Query.Owed.class,
+        (_, step) -> byEffect.putIfAbsent(step.effect(), step));
+    return new ErasureCheck(List.copyOf(byEffect.values()), List.copyOf(gathering.silent()));
+  }
+
+  /** A service's partitions that may owe the keys something. Any of them may post to those. */
+  private static IntStream owing(Deployment service, List<String> places, List<String> keys) {
+    boolean posts =
+        service.service().effects().stream()
+            .anyMatch(
+                it ->
+                    it.route() instanceof EffectKind.Inside<?> inside
+                        && places.contains(inside.endpoint().service()));
+    if (posts) {
+      return IntStream.range(0, service.partitions()).map(it -> service.firstPartition() + it);
+    }
+    return places.contains(service.name())
+        ? keys.stream().mapToInt(service::partitionOf).distinct()
+        : IntStream.empty();
+  }
 
   List<Erasure> ask(ErasureCommand command) {
     Reply.Erasures reply = partitions.ask(Catalog.COORDINATOR, command, Reply.Erasures.class);
@@ -81,7 +127,8 @@ record Erasing(Partitions partitions) {
         gone,
         isCleared || cluster.overdueMicros() < DAY ? null : cluster.heldBy(),
         parts.stream().flatMap(it -> it.notes().stream()).toList(),
-        unreached);
+        unreached,
+        List.of());
   }
 
   private static boolean isAttached(Order order) {

@@ -31,6 +31,7 @@ import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.DecisionRecord;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Erasure;
+import dev.unpick.model.view.ErasureCheck;
 import dev.unpick.model.view.FeedPage;
 import dev.unpick.model.view.HandlerOutputs;
 import dev.unpick.model.view.Inspector;
@@ -260,7 +261,11 @@ public final class Inspection implements Inspector {
 
   /** The caller checks that the author is an operator. */
   public Erasure erase(ErasureCommand.Erase order) {
-    return new Erasing(partitions).ask(order).getFirst();
+    return new Erasing(partitions).erase(order);
+  }
+
+  public ErasureCheck checkErasure(List<String> places, List<String> keys) {
+    return new Erasing(partitions).check(places, keys);
   }
 
   /** Newest first. */

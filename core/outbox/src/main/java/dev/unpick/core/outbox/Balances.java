@@ -5,6 +5,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Sum;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
+import dev.unpick.sdk.EffectKind;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,62 @@ public final class Balances {
   /** Whether a change to an effect will be left undone, since its action's key is erased. */
   public boolean isErased(Action action, Run.Effect effect) {
     return reconciler.isErased(action, effect);
+  }
+
+  /**
+   * The way from what a receiver holds to what is right.
+   *
+   * @param service null for this one. A posting is lost with its receiver's key, not its sender's
+   * @param key the one in that service whose erasure drops the step
+   * @param repair the one that owes it, or 0
+   */
+  public record Step(
+      EffectId id,
+      @Nullable String service,
+      String key,
+      String kind,
+      long repair,
+      Run.@Nullable Effect held,
+      Run.@Nullable Effect right) {}
+
+  /** What an erasure could drop of a drafted change to an effect. Null if nothing. */
+  public @Nullable Step erasable(
+      EffectId id,
+      Action action,
+      long repair,
+      Run.@Nullable Effect recorded,
+      Run.@Nullable Effect right) {
+    Run.Effect subject = Objects.requireNonNull(recorded == null ? right : recorded);
+    Run.Effect held = holding(id, recorded);
+    return Objects.equals(held, right) || isErased(action, subject)
+        ? null
+        : step(id, action.key(), subject, repair, held, right);
+  }
+
+  /** The same for an open effect. */
+  public @Nullable Step erasable(EffectId id) {
+    Entry entry = store.get(id);
+    boolean isOrdered = reconciler.isOrdered(entry) || entry.stage() == Stage.PARKED;
+    return !isOrdered || entry.isRight() || reconciler.isErased(entry)
+        ? null
+        : step(id, entry.key, entry.subject(), entry.payer(), entry.held, entry.wanted);
+  }
+
+  private Step step(
+      EffectId id,
+      String key,
+      Run.Effect subject,
+      long repair,
+      Run.@Nullable Effect held,
+      Run.@Nullable Effect right) {
+    Kinds.Declared declared = kinds.toSend(id.action().position(), subject);
+    if (declared != null && declared.kind().route() instanceof EffectKind.Inside<?> inside) {
+      String receiver =
+          Results.parse(subject.payload()).path(inside.endpoint().keyField()).asText();
+      return new Step(
+          id, inside.endpoint().service(), receiver, subject.kind(), repair, held, right);
+    }
+    return new Step(id, null, key, subject.kind(), repair, held, right);
   }
 
   /** The money of an effect that waits for a decision or a step. Null if it does not wait. */

@@ -20,9 +20,11 @@ public final class EffectViews {
   private final Questions questions;
   private final Sampler sampler;
   private final Family family;
+  private final Lanes lanes;
 
   EffectViews(OutboxParts parts) {
     family = parts.reconciler.family;
+    lanes = parts.lanes;
     store = parts.store;
     listings = parts.listings;
     caused = parts.causedEffects;
@@ -86,6 +88,11 @@ public final class EffectViews {
         .map(store::get)
         .map(questions::view)
         .toList();
+  }
+
+  /** A page of all the effects that are not settled. */
+  public List<EffectId> open(@Nullable EffectId after, int limit) {
+    return store.queues.open(lanes.count(), after, limit);
   }
 
   /** One effect, or null unless it waits for a person. */

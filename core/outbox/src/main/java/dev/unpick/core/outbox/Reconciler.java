@@ -148,9 +148,12 @@ final class Reconciler {
    * Whether a repair or a person wants a step for it that may not leave, since its key is erased.
    */
   boolean isErased(Entry entry) {
-    return !(entry.listings.isEmpty() && entry.words.decisions().isEmpty() && entry.causedBy == 0)
-        && isOfErasedAction(entry)
-        && !isPosting(entry);
+    return isOrdered(entry) && isOfErasedAction(entry) && !isPosting(entry);
+  }
+
+  /** Whether its next step is a repair's or a person's, and not a live request's own. */
+  boolean isOrdered(Entry entry) {
+    return !entry.listings.isEmpty() || !entry.words.decisions().isEmpty() || entry.causedBy != 0;
   }
 
   boolean isOfErasedAction(Entry entry) {

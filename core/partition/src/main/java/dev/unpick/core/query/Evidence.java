@@ -22,6 +22,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.view.OutsideEffect;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Published history with a draft laid over it, as one query reads them. */
@@ -89,10 +90,14 @@ final class Evidence {
   /** The action at a position, in history or in any draft. */
   @Nullable Revised anywhere(Position position) {
     Revised found = parts.history().get(position);
-    for (long id : repairs.standing().openRepairs()) {
+    for (long id : openRepairs()) {
       found = found == null ? action(new Query.Repair(id, true), position) : found;
     }
     return found;
+  }
+
+  List<Long> openRepairs() {
+    return repairs.standing().openRepairs();
   }
 
   /** A repair's next action with any bit of a {@link Listings} mask. */

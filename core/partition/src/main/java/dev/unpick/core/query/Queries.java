@@ -49,6 +49,8 @@ public final class Queries {
                   .map(parts.erased()::progress)
                   .filter(Objects::nonNull)
                   .toList());
+      case Query.ListOwed list ->
+          new OwedSteps(evidence, list.places(), list.keys()).list(list.cursor());
       case Query.ListEffects list -> new Affected(evidence).actions(list);
       case Query.ListExamples list -> new Affected(evidence).examples(list.repair());
       case Query.ListOutside list -> new Affected(evidence).outside(list);
