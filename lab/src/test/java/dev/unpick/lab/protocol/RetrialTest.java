@@ -18,10 +18,14 @@ import dev.unpick.testkit.MemoryCluster;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import dev.unpick.model.api.RepairView;
+import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A request that is rejected on wrong values waits only if the repair may change the answer. */
+/** A request that is rejected on wrong values waits unless no repair could change the answer. */
 final class RetrialTest {
   record Purchase(String player, String item, long cost, long rank) {}
 
@@ -32,11 +36,18 @@ final class RetrialTest {
   private static final Table ITEM = Table.scannable("shop", "item");
   private static final Endpoint<Purchase> BUY =
       new Endpoint<>("shop", "buy", Purchase.class, "player");
+  private static final Endpoint<Purchase> BEG =
+      new Endpoint<>("shop", "beg", Purchase.class, "player");
+  private static final Endpoint<Purchase> PAY =
+      new Endpoint<>("shop", "pay", Purchase.class, "player");
+  private static final Endpoint<Purchase> ORDER =
+      new Endpoint<>("away", "order", Purchase.class, "player");
 
   private final TestCluster unpick = TestCluster.of(catalog(), Settings.defaults("test"));
   private final MemoryCluster cluster = unpick.cluster();
   private final Actor ann = unpick.as("ann");
   private final Actor bot = unpick.as("bot");
+  private @Nullable RepairView repair;
 
   private static Catalog catalog() {
     var catalog = new Catalog();
@@ -44,9 +55,11 @@ final class RetrialTest {
         Service.named("shop")
             .tables(PLAYER, ITEM)
             .handler(Handler.of(BUY, 1, RetrialTest::buy))
+            .handler(Handler.of(BEG, 1, RetrialTest::beg))
+            .handler(Handler.of(PAY, 1, (it, in) -> it.row(PLAYER, in.player).add(COINS, -in.cost)))
             .build(),
         1);
-    catalog.add(Service.named("away").tables(Table.of("away", "nothing")).build(), 1);
+    catalog.add(Service.named("away").tables(Table.of("away", "nothing")).handler(Handler.of(ORDER, 1, (it, in) -> it.call("pay", PAY, in))).build(), 1);
     return catalog;
   }
 
@@ -63,6 +76,12 @@ final class RetrialTest {
     player.add(COINS, -in.cost);
   }
 
+  private static void beg(Context context, Purchase in) {
+    if (context.row(PLAYER, in.player).atLeast(COINS, in.cost)) {
+      throw new Rejection("You have enough");
+    }
+  }
+
   private static Purchase purchase(String item, long cost, long rank) {
     return new Purchase("p", item, cost, rank);
   }
@@ -77,7 +96,7 @@ final class RetrialTest {
   private void draftWithoutPublishing() {
     cluster.partitionOf("away", "p").stop(0);
     unpick.settleAfterEachWrite(false);
-    unpick.startRevoking("bot");
+    repair = unpick.startRevoking("bot");
     cluster.timeline().runFor(Duration.ofMillis(200));
   }
 
@@ -86,41 +105,69 @@ final class RetrialTest {
     cluster.timeline().runFor(Duration.ofMillis(20));
   }
 
+  /** Once the repair has ended, the same request is judged on the right values. */
+  private void finish() {
+    cluster.partitionOf("away", "p").start();
+    unpick.finish(Objects.requireNonNull(repair));
+  }
+
   @Test
-  void aWrongFieldHoldsOnlyWhatItsRepairedValueWouldAllow() {
+  void aBalanceThatAnAbsentCallerMayChangeAgainRejectsNothing() {
+    bot.call(BUY, purchase("junk", 10, 0));
+    bot.call(ORDER, purchase("more junk", 90, 0));
+    draftWithoutPublishing();
+
+    assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 50, 0));
+
+    finish();
+    ann.call(BUY, purchase("cape", 50, 0));
+    assertThat(unpick.get(COINS, "p")).isEqualTo(50);
+  }
+
+  @Test
+  void norDoesAGuardThatHoldsOnTheLiveValueAndOnTheDraft() {
+    bot.call(BUY, purchase("junk", -10, 0));
+    bot.call(ORDER, purchase("more junk", -90, 0));
+    draftWithoutPublishing();
+
+    assertRefused(Problem.UNDER_REPAIR, () -> ann.call(BEG, purchase("", 150, 0)));
+
+    finish();
+    ann.call(BEG, purchase("", 150, 0));
+  }
+
+  @Test
+  void aRequestThatReadsAWrongFieldIsJudgedOnceThatHasSwitched() {
     bot.set(RANK, "p", 1L);
     draftWithoutPublishing();
 
     assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 0, 5));
+    assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 0, 6));
+
+    finish();
     assertAnswer(Problem.REJECTED, purchase("cape", 0, 6));
+    ann.call(BUY, purchase("cape", 0, 5));
   }
 
   @Test
-  void aScanSeesTheDraftsRows() {
+  void soIsOneThatScansWrongRows() {
     bot.call(BUY, purchase("junk", 0, 0));
     draftWithoutPublishing();
 
     assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 0, 0));
+
+    finish();
+    ann.call(BUY, purchase("cape", 0, 0));
   }
 
   @Test
-  void aBagThatIsFullWithoutTheAgentsRowStaysFull() {
-    ann.call(BUY, purchase("sword", 0, 0));
-    bot.insert(ITEM, "p/axe", Map.of());
-    draftWithoutPublishing();
-
-    assertAnswer(Problem.REJECTED, purchase("cape", 0, 0));
-  }
-
-  @Test
-  void anUnfinishedDraftIsTrustedOnlyForAGuardThatHoldsEitherWay() {
+  void aRequestThatFailsWhateverAWrongCounterHoldsIsRejectedAtOnce() {
     bot.call(BUY, purchase("junk", 30, 0));
     draftWithoutPublishing();
-    cluster.partitionOf("shop", "p").holdRepair(true);
 
-    // The first joins the repair, and stays queued.
-    assertAnswer(Problem.REJECTED, purchase("cape", 101, 0));
-    assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 101, 0));
     assertAnswer(Problem.REJECTED, purchase("hat", 70, 0));
+    assertAnswer(Problem.REJECTED, purchase("hat", 101, 0));
+    assertAnswer(Problem.REJECTED, purchase("cape", 0, 6));
+    assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 101, 0));
   }
 }

@@ -166,7 +166,7 @@ final class LiveGuard {
                     action, run, taint, sealed, amended, !attempt.isFinal(publisher.order()), now)
             || (action.origin() instanceof Origin.Request
                 && !run.isDone()
-                && taint.mayHaveFailed(key -> Retrial.failsToo(parts, key, run, again)));
+                && taint.mayHaveFailed(() -> Retrial.failsOnAnyValues(parts, keys, run, again)));
     if (waits) {
       publisher.hurry(taint.key());
       taint.misreadElsewhere().stream()

@@ -2,101 +2,104 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
+import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.replay.DraftedRows;
-import dev.unpick.core.replay.KeyDraft;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a request again, on its key's draft, after wrong values have made its handler say no. A
- * rejection is final, so the request must wait if the repair would change the answer.
+ * Runs a request again after its handler has said no on wrong values. A rejection is final, and a
+ * draft is not: until a cell has switched, a message from any partition can change it again. So the
+ * rejection stands only if the handler says no whatever the wrong cells hold.
+ *
+ * <p>That can be shown for guards, by trying both answers of each. Any other read of a wrong cell
+ * has too many answers.
  */
 final class Retrial implements Source {
-  /** The partition's thread builds no draft from more bytes, and searches no larger one. */
-  private static final int MAX_BYTES = 64 << 10;
-
-  private static final int MAX_SEARCHED = 4096;
+  /** The partition's thread runs a handler no more often for one request. */
+  private static final int MAX_RUNS = 8;
 
   private final Parts parts;
-  private final KeyDraft draft;
-  private final DraftedRows rows;
+  private final OpenKeys keys;
   private final Reads first;
 
-  /** No visit is queued. Otherwise nothing is known of a cell that differs, but that it does. */
-  private final boolean complete;
+  /** The answers to this run's guards on wrong counters, in the order in which it asks. */
+  private final List<Boolean> answers = new ArrayList<>();
 
-  private Retrial(Parts parts, KeyDraft draft, boolean complete, Reads first) {
+  private int asked;
+
+  private Retrial(Parts parts, OpenKeys keys, Reads first) {
     this.parts = parts;
-    this.draft = draft;
-    this.complete = complete;
+    this.keys = keys;
     this.first = first;
-    rows = new DraftedRows(draft);
   }
 
-  /** Whether the answer is no on the draft too. False if that cannot be told just now. */
-  static boolean failsToo(Parts parts, OpenKey key, Run first, Function<Source, Run> again) {
-    KeyDraft draft =
-        key.busy || key.spilledIn > parts.staging().committedBatch() ? null : draftOf(key, parts);
+  /** Whether no values of the wrong cells could let it succeed. False if that cannot be shown. */
+  static boolean failsOnAnyValues(
+      Parts parts, OpenKeys keys, Run first, Function<Source, Run> again) {
+    var retrial = new Retrial(parts, keys, first.reads());
     try {
-      return draft != null
-          && !again.apply(new Retrial(parts, draft, key.queue == null, first.reads())).isDone();
+      for (int run = 0; run < MAX_RUNS && !again.apply(retrial).isDone(); run++) {
+        if (!retrial.takeNextBranch()) {
+          return true;
+        }
+      }
+      return false;
     } catch (Suspended e) {
       return false;
     }
   }
 
-  private static @Nullable KeyDraft draftOf(OpenKey key, Parts parts) {
-    if (key.draft != null && key.finalRows == null) {
-      key.draft.readFrom(parts.staging().store());
-      return key.draft;
+  /** Turns the last guard that has held into one that fails. Returns false if none has held. */
+  private boolean takeNextBranch() {
+    int last = answers.lastIndexOf(true);
+    if (last < 0) {
+      return false;
     }
-    List<byte[]> segments = key.allSegments();
-    long bytes = segments.stream().mapToLong(segment -> segment.length).sum();
-    return bytes > MAX_BYTES
-        ? null
-        : new KeyDraft(
-            key.name, segments, parts.staging().store(), OpenKeys.pageSteps(parts.settings()));
+    answers.subList(last, answers.size()).clear();
+    answers.add(false);
+    asked = 0;
+    return true;
+  }
+
+  private boolean isWrong(RowRef row, int cell) {
+    OpenKeys.Marked mark = keys.mark(row);
+    return mark != null && Cells.has(mark.wrong(), cell);
   }
 
   @Override
   public Value cell(RowRef row, int cell) {
-    if (!complete && rows.differs(row, cell)) {
+    if (isWrong(row, cell)) {
       throw new Suspended();
     }
-    return rows.cell(row, cell, live(row, cell));
-  }
-
-  private Value live(RowRef row, int cell) {
     return parts.rows().get(row).get(cell);
   }
 
-  /** A guard that holds either way is not why the request failed, wherever its counter ends up. */
   @Override
   public boolean atLeast(RowRef row, int cell, long floor) {
-    Value live = live(row, cell);
-    return Math.min(live.count(), rows.cell(row, cell, live).count()) >= floor
-        || cell(row, cell).count() >= floor;
+    if (!isWrong(row, cell)) {
+      return cell(row, cell).count() >= floor;
+    }
+    if (asked == answers.size()) {
+      answers.add(true);
+    }
+    return answers.get(asked++);
   }
 
   @Override
   public List<String> keys(int table, String from, String to, int limit) {
-    if (draft.size() > MAX_SEARCHED) {
+    if (isWrong(Terms.range(table, from), 0)) {
       throw new Suspended();
     }
-    IntFunction<List<String>> live = most -> parts.rows().keys(table, from, to, most);
-    List<String> keys = rows.keys(table, from, to, limit, live);
-    if (!complete && !keys.equals(live.apply(limit))) {
-      throw new Suspended();
-    }
-    return keys;
+    return parts.rows().keys(table, from, to, limit);
   }
 
   @Override

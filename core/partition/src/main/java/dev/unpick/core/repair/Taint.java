@@ -16,7 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** How a live action stands against one epoch. */
@@ -77,10 +77,10 @@ final class Taint {
   /**
    * Whether a run that failed may have done so because of a wrong value.
    *
-   * @param failsToo whether it also fails on a key's draft
+   * @param failsAnyway whether it fails whatever the wrong cells of its own key hold
    */
-  boolean mayHaveFailed(Predicate<OpenKey> failsToo) {
-    return !misreadElsewhere.isEmpty() || (misreadHere && key != null && !failsToo.test(key));
+  boolean mayHaveFailed(BooleanSupplier failsAnyway) {
+    return !misreadElsewhere.isEmpty() || (misreadHere && !failsAnyway.getAsBoolean());
   }
 
   /** It is an erasure, which also deletes the rows that only its key's draft has. */
