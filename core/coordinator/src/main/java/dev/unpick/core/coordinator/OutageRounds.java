@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.control.Guarding;
 import dev.unpick.core.control.Outage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.flow.Callees;
@@ -21,8 +22,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets an epoch publish while silent partitions or {@link UnplacedCalls} hold it up. It is safe to
- * take any partition for absent, so only {@link OwedSwitches} are stored.
+ * Lets an epoch publish while silent partitions or {@link UnplacedCalls} hold it up, and holds a
+ * round for each {@link GuardWidening}. A round trusts only the partitions that take part in it. It
+ * is safe to take any partition for absent, so only {@link OwedSwitches} are stored.
  */
 final class OutageRounds {
   /** Held cells can keep damaging free ones, and must not be sealed all the time for that. */
@@ -37,11 +39,12 @@ final class OutageRounds {
   private final Repair repair;
   private final OwedSwitches owed;
   private final LongSupplier earliestClock;
-  private final LiveBacklog backlog = new LiveBacklog();
+  private final GuardWidening widening;
+  private LiveBacklog backlog = new LiveBacklog();
   private @Nullable Outage outage;
+  private Set<Integer> deferred = Set.of();
   private long rounds;
   private long order;
-  private boolean cleared;
   private long switchedAt;
   private long neededAt;
   private Position frontier = Position.START;
@@ -63,6 +66,7 @@ final class OutageRounds {
     this.repair = repair;
     this.owed = owed;
     this.earliestClock = earliestClock;
+    widening = new GuardWidening(reports, repair.epoch());
   }
 
   /** Null unless a round is under way. */
@@ -79,6 +83,27 @@ final class OutageRounds {
     return outage == null || outage.absent().contains(partition) ? null : outage;
   }
 
+  /**
+   * A partition runs no action before its first directive, and that has the rounds which it missed.
+   *
+   * @param briefed it has confirmed such a directive
+   */
+  Guarding guardingFor(int partition, boolean briefed) {
+    List<Outage> missed =
+        briefed
+            ? List.of()
+            : owed.cleared(repair.epoch()).stream()
+                .filter(it -> !it.absent().contains(partition))
+                .toList();
+    boolean takesPart = outage != null && !outage.absent().contains(partition);
+    return new Guarding(missed, takesPart ? deferred : Set.of());
+  }
+
+  /** Whether a round holds up the partitions that are catching up. */
+  boolean defersAny() {
+    return outage != null && !deferred.isEmpty();
+  }
+
   boolean haveEnded() {
     return outage == null && owed.isEmpty();
   }
@@ -90,7 +115,7 @@ final class OutageRounds {
 
   /** Whether a partition may have published under a clearance. */
   boolean hasCleared() {
-    return cleared;
+    return !owed.cleared(repair.epoch()).isEmpty();
   }
 
   /** The tables and fields that could still change in present partitions, or null if any could. */
@@ -113,17 +138,26 @@ final class OutageRounds {
   }
 
   /**
-   * The floor is the frontier of all partitions. None is absent unless it is held up.
+   * The floor is the frontier of all partitions. No round waits for a silent partition, whether or
+   * not that is what holds the epoch up.
    *
-   * @param stalled it needs rounds even if none is
+   * @param heldUp by silent partitions, or by calls that have stalled
+   * @param ending the seal of the whole repair holds
    */
-  void advance(Set<Integer> absent, boolean stalled, Position floor, long now) {
+  void advance(Set<Integer> silent, boolean heldUp, boolean ending, Position floor, long now) {
     owed.settle(repair.epoch(), (it, round) -> stageOf(it, round) == Outage.Stage.SWITCHED);
-    boolean needed = stalled || !absent.isEmpty();
-    if (!needed || neededAt == 0) {
-      neededAt = needed ? now : 0;
+    if (!heldUp || neededAt == 0) {
+      neededAt = heldUp ? now : 0;
     }
-    needed &= Math.abs(now - neededAt) >= graceMicros();
+    boolean needed = heldUp && Math.abs(now - neededAt) >= graceMicros();
+    widenGuards(silent, heldUp, ending, now);
+    needed |= widening.isOn();
+    var absent = new TreeSet<>(widening.behind());
+    absent.removeAll(silent);
+    deferred = new TreeSet<>(absent);
+    absent.addAll(silent);
+    // A newer cluster file has partitions whose services are unknown here.
+    needed &= reports.partitions().size() <= catalog.partitionCount();
     if (outage == null || !outage.absent().equals(absent) || !needed) {
       outage = needed ? begin(absent, floor, now) : null;
       reach = null;
@@ -137,6 +171,22 @@ final class OutageRounds {
             .position();
     backlog.observe(frontier, reports.furthestClock());
     outage = round.sealed() ? whileSealed(round, now) : whileUnsealed(round, now);
+  }
+
+  private void widenGuards(Set<Integer> silent, boolean heldUp, boolean ending, long now) {
+    List<Outage> cleared = owed.cleared(repair.epoch());
+    if (ending || cleared.isEmpty()) {
+      widening.end(now);
+      return;
+    }
+    boolean wasOn = widening.isOn();
+    widening.observe(cleared.getLast().absent(), silent, heldUp, now);
+    if (widening.isOn() && !wasOn) {
+      // The others may have fallen behind since the last round, and a seal must be short.
+      order = 0;
+      backlog = new LiveBacklog();
+      outage = null;
+    }
   }
 
   /**
@@ -157,7 +207,8 @@ final class OutageRounds {
     boolean seals =
         clearance != null
             && Math.abs(now - switchedAt) >= UNSEALED_MICROS
-            && present.stream().anyMatch(it -> stageOf(it, round) == Outage.Stage.WANTS_SEAL);
+            && (widening.isOn()
+                || present.stream().anyMatch(it -> stageOf(it, round) == Outage.Stage.WANTS_SEAL));
     return seals ? next(round.absent(), round.since(), true, now) : round.with(clearance);
   }
 
@@ -175,7 +226,7 @@ final class OutageRounds {
     if (clearance == null) {
       return round;
     }
-    cleared = true;
+    widening.end(now);
     owed.add(repair.epoch(), presentIn(round), round.with(clearance));
     return next(round.absent(), round.since(), false, now);
   }
@@ -195,10 +246,7 @@ final class OutageRounds {
 
   /** A redo can change any action, and where no code declares anything, all is within reach. */
   private @Nullable Outage begin(Set<Integer> absent, Position floor, long now) {
-    int partitions = reports.partitions().size();
-    if (repair.redo != null
-        || partitions > catalog.partitionCount()
-        || partitions == absent.size()) {
+    if (repair.redo != null || reports.partitions().size() == absent.size()) {
       return null;
     }
     long since = Math.max(earliestClock.getAsLong(), floor.clock());

@@ -1,6 +1,7 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Outage;
+import dev.unpick.core.flow.Reach;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
@@ -10,12 +11,14 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sealed rounds that have been cleared, until each partition has switched its part. They are
- * stored: once one has switched, no fault may lift the seal of another that has not.
+ * The sealed rounds that have been cleared, and the partitions that have yet to switch their parts.
+ * They are stored: once one has switched, no fault may lift the seal of another that has not. A
+ * round is kept after that for as long as partitions guard its reach.
  */
 final class OwedSwitches {
   private static final Codec<List<Owed>> CODEC =
@@ -28,6 +31,10 @@ final class OwedSwitches {
       Outage.CODEC
           .writer()
           .accept(out.number(it.epoch).list(it.partitions, Encoder::count), it.round);
+    }
+
+    Reach reach() {
+      return Objects.requireNonNull(round.clearance()).reach();
     }
 
     static Owed read(Decoder in) {
@@ -45,14 +52,15 @@ final class OwedSwitches {
     stored.set(all);
   }
 
-  /** Drops other epochs' rounds, and the partitions that have switched. */
+  /** Drops the partitions that have switched, and the rounds that nobody needs any more. */
   void settle(long epoch, BiPredicate<Integer, Outage> hasSwitched) {
     var left = new ArrayList<Owed>();
-    for (Owed each : stored.get()) {
+    for (Owed each : stored.get().reversed()) {
       List<Integer> partitions =
           each.partitions.stream().filter(it -> !hasSwitched.test(it, each.round)).toList();
-      if (each.epoch == epoch && !partitions.isEmpty()) {
-        left.add(new Owed(epoch, partitions, each.round));
+      boolean isGuarded = left.stream().allMatch(later -> each.reach().outlasts(later.reach()));
+      if (each.epoch == epoch && (isGuarded || !partitions.isEmpty())) {
+        left.addFirst(new Owed(epoch, partitions, each.round));
       }
     }
     if (!left.equals(stored.get())) {
@@ -61,7 +69,12 @@ final class OwedSwitches {
   }
 
   boolean isEmpty() {
-    return stored.get().isEmpty();
+    return stored.get().stream().allMatch(it -> it.partitions.isEmpty());
+  }
+
+  /** An epoch's rounds whose reach is guarded, oldest first. The latest is always among them. */
+  List<Outage> cleared(long epoch) {
+    return stored.get().stream().filter(it -> it.epoch == epoch).map(Owed::round).toList();
   }
 
   /** A partition owes at most one, since it takes part in no other round meanwhile. */

@@ -149,6 +149,7 @@ public final class RepairAttempt {
         || !own.tallies.get().equals(Tally.EMPTY)
         || !own.messenger.links().received().isEmpty()
         || own.publisher.partial().outage() != null
+        || own.publisher.partial().guard().isOn()
         || own.rulings.redoes()
         || !own.rulings.changedPatches().isEmpty();
   }
@@ -181,7 +182,7 @@ public final class RepairAttempt {
       news = true;
     }
     own.messenger.forget(drive.reported(), silent);
-    own.publisher.partial().follow(drive.outage());
+    own.publisher.partial().follow(drive.outage(), drive.guarding());
     news |= own.fence.seal().follow(drive);
     own.scouting.allow(drive.mayGuess());
     own.scouting.safeUpTo(drive.drafted());
@@ -237,7 +238,8 @@ public final class RepairAttempt {
   void receive(int from, Frame.Packet packet) {
     touch();
     // Its sender keeps it, and tries again.
-    if (own.messenger.links().arrivedBytes() <= own.memoryBudget.packets()) {
+    if (own.messenger.links().arrivedBytes() <= own.memoryBudget.packets()
+        && !own.publisher.partial().defers(from)) {
       own.messenger.links().receive(from, packet);
     }
   }

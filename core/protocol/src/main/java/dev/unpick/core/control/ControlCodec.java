@@ -311,8 +311,9 @@ public final class ControlCodec {
         .number(drive.clock())
         .flag(drive.wideFence())
         .map(drive.reported(), Encoder::count, Encoder::number)
-        .optional(drive.outage(), Outage.CODEC.writer())
-        .flag(drive.mayGuess());
+        .optional(drive.outage(), Outage.CODEC.writer());
+    Guarding.CODEC.writer().accept(out, drive.guarding());
+    out.flag(drive.mayGuess());
     Overtaking.CODEC.writer().accept(out, drive.overtaking());
     out.number(drive.seal()).number(drive.comparedThrough());
   }
@@ -329,6 +330,7 @@ public final class ControlCodec {
         in.flag(),
         in.map(Decoder::count, Decoder::number),
         in.optional(Outage.CODEC.reader()),
+        Guarding.CODEC.reader().apply(in),
         in.flag(),
         Overtaking.CODEC.reader().apply(in),
         in.number(),

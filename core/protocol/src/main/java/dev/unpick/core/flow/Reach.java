@@ -70,6 +70,14 @@ public record Reach(Map<String, Fields> fields, Callees calls) {
                 absent.contains(read.getKey()) || read.getValue().meets(citable(read.getKey())));
   }
 
+  /**
+   * Whether it still bounds calls once a later reach is in force. A call that only the later one
+   * allows could write what has switched under this one.
+   */
+  public boolean outlasts(Reach later) {
+    return !calls.include(later.calls);
+  }
+
   /** Whether a handler's calls could change, appear or vanish. */
   public boolean isCalled(String service, String handler) {
     return handler.equals(Flows.UNKNOWN_HANDLER) || calls.include(service, handler);
