@@ -51,3 +51,17 @@ which lasts as long as one job waits for a core. Letting such an action in, and 
 - The test that a repair ends with a full inbox had stopped filling it. The new engine replayed its history quicker than it was written, so no fence widened, and
   all 110,000 calls ran. It passed because it asserted `fences > 0`, and the dead leases were counted. `FullInboxTest` writes its history densely, and asserts that
   no call passes and that the inbox takes no more. Without the rule that lets calls through a full inbox, its repair never ends.
+
+## No draft is trusted any more
+
+The design that was kept still gave wrong answers ([N4010](bugs/N4010-rejected-on-half-a-draft.md)). "No visit is queued" says nothing about messages that are yet to come, and a guard that holds on both values can still fail on the final one.
+
+| A rejection on a wrong cell stands if | |
+|---|---|
+| It fails on a draft with no visit queued (0.7.0) | Wrong whenever a caller is down or slower |
+| The same, once the frontier has passed the key's last action (argued) | A replay elsewhere can still add a call, as in [N1111](bugs/N1111-money-that-never-was.md). And a busy key's last action is never passed |
+| Never (argued) | Right, and the player of `arena` waits again to hear "You have that already" |
+| **It fails whatever the wrong cells hold** | Right, and needs no draft. Each guard on a wrong counter is tried both ways, in eight runs at most. Any other read of a wrong cell waits |
+
+What it costs: a request that reads a wrong field, and that the right value rejects too, now waits for the switch before it hears so. So does one that fails a guard on both the live and the drafted balance.
+`arena` was not measured again.

@@ -616,3 +616,11 @@ The [manual](../docs/operate/after-a-loss.md) says that such an effect may stand
 ## Copying a running node's folder
 
 `TestGroup.backUp` failed once in `DiskRuleTest.anAcknowledgedEntrySurvives`, when `reigns.tmp` was renamed between the listing and the copy. It now leaves out `*.tmp`. No assertion changes.
+
+## Repairs, after 0.7.0
+
+The model that changed these wrote the entries, so another has yet to check them, unless the row says otherwise.
+
+| Test | What changed | Why |
+|---|---|---|
+| `RetrialTest` | Three cases expected `rejected` on a draft while a service was down. They expect `under-repair`, and then the right answer after the repair | The absent service could still change the draft (N4010). Rejections that no value could change are still demanded at once |

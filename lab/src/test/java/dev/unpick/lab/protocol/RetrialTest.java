@@ -1,10 +1,12 @@
 package dev.unpick.lab.protocol;
 
 import static dev.unpick.lab.protocol.ThreeDepots.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -20,8 +22,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import dev.unpick.model.api.RepairView;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -59,7 +59,12 @@ final class RetrialTest {
             .handler(Handler.of(PAY, 1, (it, in) -> it.row(PLAYER, in.player).add(COINS, -in.cost)))
             .build(),
         1);
-    catalog.add(Service.named("away").tables(Table.of("away", "nothing")).handler(Handler.of(ORDER, 1, (it, in) -> it.call("pay", PAY, in))).build(), 1);
+    catalog.add(
+        Service.named("away")
+            .tables(Table.of("away", "nothing"))
+            .handler(Handler.of(ORDER, 1, (it, in) -> it.call("pay", PAY, in)))
+            .build(),
+        1);
     return catalog;
   }
 
