@@ -26,6 +26,8 @@ class Node(http.server.BaseHTTPRequestHandler):
         is_read = self.path == "/v1/get"
         row = {"fields": {"port": self.client_address[1]}, "receipt": "r"}
         problem = {"type": "urn:unpick:problem:forbidden", "detail": "No", "retryable": False}
+        if self.server.first_problems:
+            problem = self.server.first_problems.pop()
         body = json.dumps(row if is_read else problem).encode()
         self.send_response(200 if is_read else 403)
         self.send_header("Content-Type", "application/problem+json")
@@ -60,7 +62,7 @@ class ConnectionTest(unittest.TestCase):
             tls.load_cert_chain(certificate, certificate + ".key")
             server.socket = tls.wrap_socket(server.socket, server_side=True)
         server.url = f"{'https' if certificate else 'http'}://127.0.0.1:{server.server_port}"
-        server.served, server.follows = 0, False
+        server.served, server.follows, server.first_problems = 0, False, []
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
@@ -145,6 +147,16 @@ class ConnectionTest(unittest.TestCase):
         port_of(client)
         server.latest.shutdown(socket.SHUT_RDWR)
         self.assert_write_is_forbidden(client)
+
+    def test_an_attempt_that_did_nothing_leaves_no_doubt(self):
+        server = self.serve()
+        unavailable = {"type": "urn:unpick:problem:unavailable", "detail": "No", "retryable": True}
+        server.first_problems.append(unavailable | {"didNothing": True})
+        self.assert_write_is_forbidden(self.connect(server))
+
+        server.first_problems.append(unavailable)
+        with self.assertRaisesRegex(Refused, "unavailable"):
+            self.connect(server).session().delete("shop", "items", "tea")
 
     def test_a_bad_certificate_is_passed_over_and_leaves_no_doubt(self):
         trusted = self.certificate()

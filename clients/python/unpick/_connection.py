@@ -44,6 +44,7 @@ class Refused(Exception):
         self.idempotency_key: str | None = None
         self.receipt: str | None = None
         self.stale: list[dict[str, Any]] | None = None
+        self.did_nothing = False
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Lets it travel from a worker process to its parent."""
@@ -123,7 +124,7 @@ class Connection:
                         raise failure.__cause__ from None
             except Refused as refused:
                 refusal = refused
-                may_have_run |= refusal.problem == "unavailable"
+                may_have_run |= refusal.problem == "unavailable" and not refusal.did_nothing
             if refusal.problem == "unavailable":
                 self._hang_up(node)
                 if routes and leader:
@@ -177,6 +178,7 @@ class Connection:
         refused = Refused(name, problem["detail"], problem["retryable"], problem.get("action"))
         refused.receipt = problem.get("receipt")
         refused.stale = problem.get("stale")
+        refused.did_nothing = problem.get("didNothing", False)
         raise refused
 
     def _sockets(self) -> dict[SplitResult, http.client.HTTPConnection]:

@@ -5,6 +5,7 @@ import dev.unpick.model.api.Reply;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A request that has no final answer yet. Once it is queued, only its lane's thread touches it. */
 final class Pending<T> {
@@ -23,8 +24,11 @@ final class Pending<T> {
   private Reply.Refused lastRefusal = Reply.refuse(Problem.UNAVAILABLE, "No leader answered");
   private boolean mayHaveRun;
 
-  /** Whether its latest attempt got a connection. If not, no node has seen that attempt. */
-  boolean hasLeft;
+  /** The attempts that a later one has overtaken, and whose answers may still come. */
+  private int overtaken;
+
+  /** A last refusal that is true only if none of those attempts has run. */
+  private Reply.@Nullable Refused unconfirmed;
 
   /** Whether a leader has kept its latest attempt waiting, and then given it up. */
   boolean waitedInVain;
@@ -44,7 +48,7 @@ final class Pending<T> {
   /** Notes an attempt that is to be repeated, and when. */
   void postpone(Reply.Refused refusal, long now) {
     lastRefusal = refusal;
-    mayHaveRun |= hasLeft && refusal.problem() == Problem.UNAVAILABLE;
+    mayHaveRun |= refusal.leavesDoubt();
     long pause = FIRST_PAUSE << Math.min(refusals++, MOST_DOUBLINGS);
     notBefore = now + ThreadLocalRandom.current().nextLong(pause / 2, pause);
   }
@@ -55,19 +59,44 @@ final class Pending<T> {
         || lastRefusal.problem() == Problem.OVERLOADED;
   }
 
+  /** Its open attempt is about to be repeated at another node. */
+  void overtake() {
+    overtaken++;
+  }
+
+  /** Takes the outcome of an attempt that was overtaken. */
+  void hearLate(Object outcome) {
+    overtaken--;
+    if (!(outcome instanceof Reply.Refused refusal)) {
+      succeed(outcome);
+    } else if (!refusal.problem().mayPrecedeKey()) {
+      fail(refusal);
+    } else {
+      mayHaveRun |= refusal.leavesDoubt();
+      if (unconfirmed != null) {
+        fail(unconfirmed);
+      }
+    }
+  }
+
   void giveUp() {
+    mayHaveRun |= overtaken > 0;
     fail(lastRefusal);
   }
 
   void fail(Reply.Refused refusal) {
-    if (mayHaveRun && refusal.problem().mayPrecedeKey() && request instanceof Request.Write write) {
+    if (!(request instanceof Request.Write write)
+        || !refusal.problem().mayPrecedeKey()
+        || (!mayHaveRun && overtaken == 0)) {
+      future.completeExceptionally(new RefusedException(refusal));
+    } else if (mayHaveRun) {
       future.completeExceptionally(
           new RefusedException(
               Problem.UNAVAILABLE,
               "%s. The write may have been saved: send it again with the idempotency key %s"
                   .formatted(refusal.detail(), write.idempotencyKey())));
     } else {
-      future.completeExceptionally(new RefusedException(refusal));
+      unconfirmed = refusal;
     }
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.client.wire.HttpClients;
 import dev.unpick.client.wire.Topology;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
@@ -192,6 +193,62 @@ class FailoverTest {
 
     assertThat(second.received).containsExactly(original);
     assertThat(original.path("idempotencyKey").asText()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, STALE_RECEIPT", "true, STALE_RECEIPT", "false, UNAVAILABLE"})
+  void aRefusalFromANewLeaderWaitsForWhatTheFirstAttemptIsTold(boolean streaming, Problem told) {
+    CompletableFuture<Saved> write = overtakeWithARefusal(streaming, FakeNode.refusal(told));
+
+    assertThatThrownBy(() -> await(write))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(told));
+  }
+
+  @Test
+  void aFirstAttemptThatWasSavedOutweighsThatRefusal() {
+    assertThat(await(overtakeWithARefusal(false, FakeNode.SAVED)).action()).hasToString("1-1");
+  }
+
+  @Test
+  void aFirstAttemptThatIsNeverAnsweredLeavesThatRefusalInDoubt() {
+    assertThatThrownBy(() -> await(overtakeWithARefusal(false, FakeNode.SILENCE)))
+        .hasMessageContaining("may have been saved");
+  }
+
+  /** The first node answers a write only once the second, which leads by then, has had it too. */
+  private CompletableFuture<Saved> overtakeWithARefusal(boolean streaming, String firstAnswer) {
+    if (streaming) {
+      writeUntilStreaming();
+    }
+    var repeated = new CompletableFuture<Void>();
+    first.answer =
+        _ -> {
+          first.standing = Topology.Standing.FOLLOWER;
+          second.standing = Topology.Standing.LEADER;
+          repeated.join();
+          return firstAnswer;
+        };
+    second.answer =
+        _ -> {
+          repeated.complete(null);
+          return FakeNode.refusal(Problem.STALE_RECEIPT);
+        };
+    return write("both", "a");
+  }
+
+  @Test
+  void anAttemptThatDidNothingLeavesNoDoubt() {
+    var attempts = new AtomicInteger();
+    first.answer =
+        _ ->
+            attempts.getAndIncrement() == 0
+                ? FakeNode.refusal(Reply.refuse(Problem.UNAVAILABLE, "Later").havingDoneNothing())
+                : FakeNode.refusal(Problem.STALE_RECEIPT);
+
+    assertThatThrownBy(() -> await(write("both", "a")))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.STALE_RECEIPT));
   }
 
   @Test

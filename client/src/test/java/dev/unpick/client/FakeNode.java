@@ -72,7 +72,11 @@ final class FakeNode implements AutoCloseable {
   }
 
   static String refusal(Problem problem) {
-    return "\"problem\":" + Json.write(ProblemDetails.of(Reply.refuse(problem, "As told")));
+    return refusal(Reply.refuse(problem, "As told"));
+  }
+
+  static String refusal(Reply.Refused refusal) {
+    return "\"problem\":" + Json.write(ProblemDetails.of(refusal));
   }
 
   URI url() {

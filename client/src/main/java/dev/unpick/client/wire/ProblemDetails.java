@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param partial set if a listing lacks only the groups that are silent
  * @param receipt set if there is an action
  * @param stale which receipts are, if that is the problem
+ * @param didNothing set if a write is unavailable, and this attempt can never take effect
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record ProblemDetails(
@@ -31,7 +32,8 @@ public record ProblemDetails(
     @Nullable ActionId action,
     @Nullable Partial partial,
     @Nullable String receipt,
-    @Nullable List<Reply.Stale> stale) {
+    @Nullable List<Reply.Stale> stale,
+    @Nullable Boolean didNothing) {
   public static final String MEDIA_TYPE = "application/problem+json";
 
   private static final Map<String, Problem> BY_TYPE =
@@ -49,14 +51,15 @@ public record ProblemDetails(
         refusal.action(),
         refusal.partial(),
         refusal.receipt(),
-        refusal.stale());
+        refusal.stale(),
+        refusal.didNothing());
   }
 
   /** A type from a later release is known only by whether it may be retried. */
   public Reply.Refused toRefusal() {
     Problem problem =
         BY_TYPE.getOrDefault(type, retryable ? Problem.UNAVAILABLE : Problem.BAD_REQUEST);
-    return new Reply.Refused(problem, detail, action, partial, receipt, stale);
+    return new Reply.Refused(problem, detail, action, partial, receipt, stale, didNothing);
   }
 
   public static String slug(Problem problem) {

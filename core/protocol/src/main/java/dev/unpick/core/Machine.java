@@ -103,6 +103,12 @@ public interface Machine {
    */
   default void activate(long now) {}
 
+  /**
+   * The host is about to hand the group over, and brings no more input. The machine refuses the
+   * writes that still wait, so that their senders know that those have not run.
+   */
+  default void retire() {}
+
   /** Takes everything that has happened since the last drain. */
   Ready drain(long now);
 

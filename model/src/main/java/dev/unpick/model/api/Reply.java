@@ -52,6 +52,7 @@ public sealed interface Reply
    * @param receipt for a refusal that was recorded, or a stale bundle that was checked. It is JSON
    *     until the node that answers its sender signs it
    * @param stale the receipts that are known to be stale
+   * @param didNothing set if a write is {@code UNAVAILABLE}, and this attempt can never take effect
    */
   record Refused(
       Problem problem,
@@ -59,11 +60,12 @@ public sealed interface Reply
       @Nullable ActionId action,
       @Nullable Partial partial,
       @Nullable String receipt,
-      @Nullable List<Stale> stale)
+      @Nullable List<Stale> stale,
+      @Nullable Boolean didNothing)
       implements Reply {
     public Refused(
         Problem problem, String detail, @Nullable ActionId action, @Nullable Partial partial) {
-      this(problem, detail, action, partial, null, null);
+      this(problem, detail, action, partial, null, null, null);
     }
 
     public Refused(Problem problem, String detail, @Nullable ActionId action) {
@@ -71,11 +73,23 @@ public sealed interface Reply
     }
 
     public Refused withReceipt(@Nullable String other) {
-      return new Refused(problem, detail, action, partial, other, stale);
+      return new Refused(problem, detail, action, partial, other, stale, didNothing);
     }
 
     public Refused naming(List<Stale> receipts) {
-      return new Refused(problem, detail, action, partial, receipt, receipts);
+      return new Refused(problem, detail, action, partial, receipt, receipts, didNothing);
+    }
+
+    /** For whoever knows that the attempt has not run, and has forgotten it. */
+    public Refused havingDoneNothing() {
+      return leavesDoubt()
+          ? new Refused(problem, detail, action, partial, receipt, stale, true)
+          : this;
+    }
+
+    /** Whether the attempt may take effect all the same. */
+    public boolean leavesDoubt() {
+      return problem == Problem.UNAVAILABLE && !Boolean.TRUE.equals(didNothing);
     }
   }
 
@@ -128,5 +142,15 @@ public sealed interface Reply
 
   static Refused refuse(Problem problem, String detail) {
     return new Refused(problem, detail, null);
+  }
+
+  /**
+   * For a reply after which nobody holds the command any more. A write that it refuses has then
+   * done nothing. An order may have had earlier steps.
+   */
+  static Reply asLastWord(Command command, Reply reply) {
+    return command instanceof Command.Write && reply instanceof Refused refusal
+        ? refusal.havingDoneNothing()
+        : reply;
   }
 }

@@ -56,7 +56,7 @@ final class PendingRequests {
     if (reply instanceof Reply.Done && !request.equals(unflushed.peekLast())) {
       time(request.principal(slot), request);
     }
-    if (request.answer(slot, reply)) {
+    if (request.answer(slot, Reply.asLastWord(request.commands.get(slot), reply))) {
       byFirstTicket.remove(run.getKey());
     }
     if (!request.equals(unflushed.peekLast())) {

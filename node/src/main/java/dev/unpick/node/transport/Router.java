@@ -49,6 +49,7 @@ public final class Router implements Links.Service {
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(12);
   private static final long MAX_RETRY_MILLIS = 40;
   private static final String MAY_RUN = "The command may still take effect.";
+  private static final String NO_LEADER = "The partition has no leader that this node can reach. ";
 
   record Forward(int group, List<Command> commands) {}
 
@@ -243,10 +244,13 @@ public final class Router implements Links.Service {
 
     private void retry(String missed, String hint) {
       leaders.miss(forward.group(), missed, hint);
-      if (closed || System.nanoTime() - deadlineNanos > 0) {
-        giveUp(
-            "The partition has no leader that this node can reach. "
-                + (mayHaveRun ? MAY_RUN : "Nothing was done."));
+      boolean isOver = closed || System.nanoTime() - deadlineNanos > 0;
+      if (isOver && mayHaveRun) {
+        giveUp(NO_LEADER + MAY_RUN);
+      } else if (isOver) {
+        Reply refusal = Reply.refuse(Problem.UNAVAILABLE, NO_LEADER + "Nothing was done.");
+        result.complete(
+            forward.commands().stream().map(it -> Reply.asLastWord(it, refusal)).toList());
       } else {
         long delay = Math.min(MAX_RETRY_MILLIS, 2L * attempts++);
         CompletableFuture.delayedExecutor(delay, TimeUnit.MILLISECONDS, workers)

@@ -10,6 +10,7 @@ import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
@@ -33,6 +34,7 @@ final class CounterMachine implements Machine {
   private final LongConsumer onResumed;
   private final List<Output> outputs = new ArrayList<>();
   private final List<Batch.Append> records = new ArrayList<>();
+  private final List<Long> waiting = new ArrayList<>();
   private long count;
   private long lastBatch;
   private long nextBatch;
@@ -68,12 +70,23 @@ final class CounterMachine implements Machine {
 
   @Override
   public void submit(long ticket, Command command, long now) {
+    if (command instanceof Command.Invoke invoke && invoke.handler().equals("wait")) {
+      waiting.add(ticket);
+      onHold.run();
+      return;
+    }
     if (command instanceof OutboxCommand.Attempted) {
       add("attempted");
     } else if (command instanceof Command.Invoke invoke) {
       obey(invoke.handler(), invoke.input(), now);
     }
     outputs.add(new Output.Respond(ticket, new Reply.Done(ACTION, Long.toString(count), null)));
+  }
+
+  @Override
+  public void retire() {
+    waiting.forEach(
+        it -> outputs.add(new Output.Respond(it, Reply.refuse(Problem.UNAVAILABLE, "It waited"))));
   }
 
   private void obey(String verb, String input, long now) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import dev.unpick.node.transport.ReplySink;
 import dev.unpick.storage.DiskStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -151,6 +152,22 @@ class GroupsTest {
       try (var store = DiskStore.openReadOnly(GroupsConfig.storeFolder(cluster.data(leader), 0))) {
         assertThat(CounterMachine.countIn(store)).isEqualTo(1);
       }
+    }
+  }
+
+  @Test
+  void aHandoverTellsAWaitingWriteThatItDidNothing() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      await("a leads", () -> cluster.leader(0).equals("a"));
+      var isWaiting = new CompletableFuture<Void>();
+      cluster.onHold = () -> isWaiting.complete(null);
+      var replies = cluster.node("a").execute(0, List.of(command("wait", "")), ReplySink.NONE);
+      isWaiting.join();
+
+      cluster.stop("a");
+
+      assertThat(replies.join())
+          .containsExactly(Reply.refuse(Problem.UNAVAILABLE, "It waited").havingDoneNothing());
     }
   }
 

@@ -261,9 +261,18 @@ public final class Requests {
   /** Gives up on requests whose look-ups have had no answer. */
   public void tick(long now) {
     keys.tick(now);
+    giveUpThoseDueBy(now);
+  }
+
+  /** Gives up on all requests that wait for a look-up. */
+  public void giveUpAll() {
+    giveUpThoseDueBy(Long.MAX_VALUE);
+  }
+
+  private void giveUpThoseDueBy(long micros) {
     for (var oldest = waiting.iterator(); oldest.hasNext(); ) {
       Pending request = oldest.next();
-      if (request.deadline > now) {
+      if (request.deadline > micros) {
         return;
       }
       oldest.remove();

@@ -352,6 +352,11 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   }
 
   @Override
+  public void retire() {
+    requests.giveUpAll();
+  }
+
+  @Override
   public void activate(long now) {
     if (!coordinatorClient.mayActivate()) {
       return;

@@ -71,6 +71,13 @@ final class Upgrading implements Machine {
   }
 
   @Override
+  public void retire() {
+    if (machine != null) {
+      machine.retire();
+    }
+  }
+
+  @Override
   public void submit(long ticket, Command command, long now) {
     if (machine == null) {
       waiting.put(ticket, command);
