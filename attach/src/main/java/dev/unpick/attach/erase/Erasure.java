@@ -33,6 +33,7 @@ final class Erasure {
   private final Packer packer;
   private final Journal journal;
   private final Part order;
+  private final long recorded;
   private final List<Place> places = new ArrayList<>();
   private final Set<Long> xids = new HashSet<>();
 
@@ -45,8 +46,9 @@ final class Erasure {
   private long deleted;
   private String refusal = "";
 
-  /** The connection does not commit by itself. */
-  Erasure(Sql sql, Packer packer, Part order) {
+  /** The connection does not commit by itself. Unpick has the commits up to {@code recorded}. */
+  Erasure(Sql sql, Packer packer, Part order, long recorded) {
+    this.recorded = recorded;
     this.sql = sql;
     this.packer = packer;
     this.order = order;
@@ -89,7 +91,10 @@ final class Erasure {
   /** Returns false if it lacks a lock. */
   private boolean tryDeleting() throws SQLException {
     try {
-      sql.run("set local lock_timeout = '500ms'");
+      // The adapter's role may be a pool that must name its caller.
+      sql.script(
+          "set local lock_timeout = '500ms'; select set_config('unpick.principal', session_user,"
+              + " true)");
       places.clear();
       for (String table : order.tables()) {
         places.add(new Place(sql, packer.layouts(), table, order.keys()));
@@ -151,8 +156,12 @@ final class Erasure {
     }
   }
 
+  private boolean isOwn(Commit commit) {
+    return commit.number() > since && xids.contains(commit.xid());
+  }
+
   private void take(Commit commit) {
-    boolean isOwn = commit.number() > since && xids.contains(commit.xid());
+    boolean isOwn = isOwn(commit);
     for (Edit edit : commit.edits()) {
       RowName row = edit.row();
       alive.remove(row);
@@ -171,13 +180,15 @@ final class Erasure {
   }
 
   private void finish() throws SQLException {
-    boolean maybeSeen =
+    boolean haveRules =
         gone.stream()
             .map(RowName::table)
             .distinct()
             .flatMap(it -> packer.layouts().ofGeneration(it).stream())
             .anyMatch(it -> it.body().rules() != null);
-    journal.strip(gone, maybeSeen, through);
+    // A row that waits to be sent must still reach Unpick, with all that its rules read.
+    journal.strip(
+        gone, haveRules, through, it -> haveRules && it.number() > recorded && !isOwn(it));
     List<RowName> names = List.copyOf(gone);
     sql.run(
         "insert into unpick.erased select ?, place, generation, key from unnest(?::bigint[],"

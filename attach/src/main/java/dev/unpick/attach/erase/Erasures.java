@@ -18,13 +18,17 @@ import org.jspecify.annotations.Nullable;
 public record Erasures(Sql sql, Packer packer) {
   private static final int NAMES_PER_REPORT = 1000;
 
-  /** The last number from before an order's end. Null if it has yet to get its locks. */
-  public @Nullable Long carryOut(Part order) throws SQLException {
+  /**
+   * The last number from before an order's end. Null if it has yet to get its locks.
+   *
+   * @param recorded the number of the last commit that Unpick has
+   */
+  public @Nullable Long carryOut(Part order, long recorded) throws SQLException {
     if (through(order) == null && !order.tables().isEmpty()) {
       packer.rewriting().lock();
       try {
         sql.connection().setAutoCommit(false);
-        new Erasure(sql, packer, order).carryOut();
+        new Erasure(sql, packer, order, recorded).carryOut();
         sql.connection().setAutoCommit(true);
       } finally {
         packer.rewriting().unlock();
@@ -41,9 +45,10 @@ public record Erasures(Sql sql, Packer packer) {
     return found.isEmpty() ? null : Long.valueOf(found.getFirst());
   }
 
-  /** For an order that has been carried out. */
+  /** For an order that has been carried out, once Unpick has every commit from before its end. */
   public Sync.Erased report(Synced.Erasing due) throws SQLException {
     long stamp = due.part().stamp();
+    sql.run("delete from unpick.unreported where last <= ?", through(due.part()));
     var names = new ArrayList<RowName>();
     sql.forEach(
         "select generation, key from unpick.erased where stamp = ? and place > ? order by place"

@@ -22,7 +22,7 @@ final class Place {
   /** An empty name stands for the primary key, if that has one column. */
   private static final String COLUMN =
       """
-      select c.oid, c.oid::regclass, attname, format_type(atttypid, -1), unpick.path_of(c.oid)
+      select c.oid, c.oid::regclass, attname, atttypid, unpick.path_of(c.oid)
       from pg_class c join pg_namespace n on n.oid = relnamespace
         left join pg_attribute on attrelid = c.oid and attnum > 0 and not attisdropped and (attname = ? or ? = ''
           and array[attnum] = (select conkey from pg_constraint where conrelid = c.oid and contype = 'p'))
@@ -44,7 +44,7 @@ final class Place {
     }
   }
 
-  private record Column(long rel, String table, @Nullable String name, String type, String path) {}
+  private record Column(long rel, String table, @Nullable String name, long type, String path) {}
 
   final String name;
   final String path;
@@ -76,7 +76,7 @@ final class Place {
                     row.getLong(1),
                     row.getString(2),
                     row.getString(3),
-                    row.getString(4),
+                    row.getLong(4),
                     row.getString(5))),
         asked,
         asked,
@@ -96,19 +96,19 @@ final class Place {
     }
     path = target.path;
     column = Sql.quote(target.name);
-    String values = "select k::%s from pg_catalog.unnest(?::text[]) k".formatted(target.type);
-    rows = "%s t where t.%s in (%s)".formatted(target.table, column, values);
+    KeyType type = KeyType.of(sql, target.type);
+    rows =
+        "%s t where t.%s::%s in (%s)".formatted(target.table, column, type.name(), type.values());
     for (Layout layout : layouts) {
       requireNonNull(all.current(layout.rel())).columns().stream()
           .filter(it -> it.name().equals(target.name))
           .forEach(it -> slots.put(layout.generation(), it.slot()));
     }
-    String spelled = "select unpick.image(v) from (%s) given (v)".formatted(values);
     try {
-      Sessions.onPath(sql, path, () -> keys.addAll(sql.texts(spelled, given)));
+      Sessions.onPath(sql, path, () -> keys.addAll(type.spell(sql, given, name)));
     } catch (SQLException e) {
       if (String.valueOf(e.getSQLState()).matches("2[23].*")) {
-        throw new Refused("A key is no %s, which %s needs".formatted(target.type, name));
+        throw new Refused("A key is no %s, which %s needs".formatted(type.name(), name));
       }
       throw e;
     }

@@ -113,7 +113,7 @@ public final class Feeder {
       return Long.MAX_VALUE;
     }
     unsent.clear();
-    return requireNonNullElse(erasures.carryOut(due.part()), Long.MAX_VALUE);
+    return requireNonNullElse(erasures.carryOut(due.part(), state.number()), Long.MAX_VALUE);
   }
 
   private void report(long last, long most, Sync.@Nullable Erased erased) throws SQLException {

@@ -20,6 +20,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.InflaterInputStream;
@@ -69,14 +70,18 @@ public record Journal(Sql sql, Layouts layouts) {
             steps.stream().map(Synced.Step::key).toList()));
   }
 
-  /** Some commits from a number on. None if there are no more. */
+  /**
+   * Some commits from a number on, as they are to be reported. That is with the rows that were
+   * {@linkplain #strip stripped} before they had been. None if there are no more.
+   */
   public List<Commit> from(long number) throws SQLException {
     var commits = new ArrayList<Commit>();
     sql.forEach(
         """
         select body, format from (
           select body, format, sum(octet_length(body)) over (order by last) - octet_length(body) as before
-          from (select * from unpick.journal where last >= ? order by last limit ?) page) sized
+          from (select last, coalesce((select body from unpick.unreported where last = j.last), body) as body, format
+            from unpick.journal j where last >= ? order by last limit ?) page) sized
         where before < 65536
         """,
         row -> unpack(row, number, Long.MAX_VALUE, commits::add),
@@ -123,9 +128,12 @@ public record Journal(Sql sql, Layouts layouts) {
    * Takes all that it has of some rows out of it, up to the end of a chunk.
    *
    * @param maybeSeen whether witnesses may have shown them, which no hash tells
+   * @param owed the commits that are still to be reported whole
    */
-  public void strip(Set<RowName> rows, boolean maybeSeen, long through) throws SQLException {
+  public void strip(Set<RowName> rows, boolean maybeSeen, long through, Predicate<Commit> owed)
+      throws SQLException {
     var numbers = new TreeSet<Long>();
+    var owedNumbers = new TreeSet<Long>();
     scan(
         0,
         through,
@@ -134,17 +142,25 @@ public record Journal(Sql sql, Layouts layouts) {
           if (Stream.concat(commit.edits().stream(), commit.seen().stream())
               .anyMatch(edit -> rows.contains(edit.row()))) {
             numbers.add(commit.number());
+            if (owed.test(commit)) {
+              owedNumbers.add(commit.number());
+            }
           }
         });
     while (!numbers.isEmpty()) {
       long chunk =
           sql.number("select min(last) from unpick.journal where last >= ?", numbers.first());
       var body = new Encoder();
+      var unreported = new Encoder();
+      boolean owes = !owedNumbers.subSet(numbers.first(), true, chunk, true).isEmpty();
       var hashes = new HashSet<Integer>();
       InboxReader.Sink writer =
           commit -> {
             Commit rest = commit.without(rows);
             rest.write(body);
+            if (owes) {
+              (owed.test(commit) ? commit : rest).write(unreported);
+            }
             rest.edits().forEach(edit -> hashes.add(hashOf(edit.row())));
           };
       sql.forEach(
@@ -157,6 +173,12 @@ public record Journal(Sql sql, Layouts layouts) {
           Packer.deflate(body.toBytes()),
           FORMAT,
           chunk);
+      if (owes) {
+        sql.run(
+            "insert into unpick.unreported values (?, ?) on conflict do nothing",
+            chunk,
+            Packer.deflate(unreported.toBytes()));
+      }
       numbers.headSet(chunk, true).clear();
     }
   }

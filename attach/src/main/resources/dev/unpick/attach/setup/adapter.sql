@@ -10,6 +10,9 @@ create table if not exists unpick.erased (
   stamp bigint references unpick.erasures on delete cascade, place bigint, generation bigint not null, key text not null,
   primary key (stamp, place));
 
+-- Rows of the journal as they were before an erasure, only until Unpick has been told of them.
+create table if not exists unpick.unreported (last bigint primary key, body bytea not null);
+
 -- A publication for all tables refuses changes to a table that has no identity.
 alter table unpick.installation replica identity full;
 alter table unpick.inbox replica identity full;

@@ -3,6 +3,7 @@ package dev.unpick.cli.attach;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.attach.setup.Installation;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.view.CellName;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AttachedErasureTest extends OnPostgres {
   @BeforeEach
@@ -238,5 +241,47 @@ class AttachedErasureTest extends OnPostgres {
     shop.unpick.advanceTo(done.goneMicros());
     assertThat(shop.unpick.erasure(done.id()).state()).isEqualTo(Erasure.State.GONE);
     assertThat(shop.unpick.placesOf("secret")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          varchar(6) | C10001 | C100017 | C10001
+          char(6) | C10001 | C100017 | C10001
+          numeric(5) | 7 | 7.4 | 7.0
+          bit(2) | 10 | 101 | 10
+          timestamptz(0) | 2020-01-01 10:00Z | 2020-01-01 10:00:00.4Z | 2020-01-01T11:00+01
+          timestamp | 2020-01-01 10:00 | 2020-01-01 10:00+05 | 2020-01-01T10:00
+          timestamp | 2020-01-01 10:00 | 2020-01-01 10:00:00.0000004 | 2020-01-01T10:00
+          date | 2020-01-01 | 2020-01-01 10:00 | 20200101
+          real | 16777216 | 16777217 | 16777216
+          money | 1 | 1.004 | $1.00
+          "char" | a | ab | a
+          short[] | {ab} | {abc} | {ab}
+          """)
+  void aKeyIsNeverCutOrRoundedToFit(String type, String stored, String other, String same)
+      throws Exception {
+    shop.admin.script(
+        """
+        create domain short as varchar(2); create domain base as %s; create domain code as base;
+        create table codes (id code primary key); insert into codes values ('%s')
+        """
+            .formatted(type, stored));
+
+    erase(other, "shop.codes");
+    assertThat(shop.rows("codes")).hasSize(1);
+
+    assertThat(erase(same, "shop.codes").refused()).isEmpty();
+    assertThat(shop.rows("codes")).isEmpty();
+  }
+
+  @Test
+  void theAdaptersRoleMayBeAPoolThatMustNameItsCallers() throws Exception {
+    shop.admin.script("update unpick.installation set requires_name = true");
+    Installation.install(shop.own(), "shop", List.of("test"), List.of());
+
+    assertThat(erase("1", "shop.contacts").rows()).isEqualTo(1);
   }
 }

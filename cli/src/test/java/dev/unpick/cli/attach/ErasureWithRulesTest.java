@@ -61,4 +61,23 @@ class ErasureWithRulesTest extends WithRules {
     keepAll();
     assertThat(total("bob")).isEqualTo("200");
   }
+
+  @Test
+  void aBillThatWaitsIsChargedBeforeItIsErased() throws Exception {
+    long id =
+        shop.unpick
+            .startErasing(List.of("shop.orders", "shop.lines:ord", "shop.bills"), "ann")
+            .id();
+    orderAndBill("ann", "jam");
+    shop.restartAdapter();
+    shop.settle();
+    shop.unpick.settle();
+
+    assertThat(shop.unpick.erasure(id).rows()).isEqualTo(3);
+    assertThat(paid()).containsEntry("ann", 50L);
+    assertThat(shop.rows("unpick.unreported")).isEmpty();
+    assertThat(Json.write(shop.inspect().exportHistory("shop", TimeRange.ALL, Paging.first(100))))
+        .doesNotContain("\"ann");
+    assertThat(shop.faults()).isEmpty();
+  }
 }
