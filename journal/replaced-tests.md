@@ -623,4 +623,4 @@ The model that changed these wrote the entries, so another has yet to check them
 
 | Test | What changed | Why |
 |---|---|---|
-| `RetrialTest` | Three cases expected `rejected` on a draft while a service was down. They expect `under-repair`, and then the right answer after the repair | The absent service could still change the draft (N4010). Rejections that no value could change are still demanded at once |
+| `RetrialTest`, `FenceTest.aRejectionThatTheRepairWouldNotChange…` | Four cases expected `rejected` on a draft while a service was down. They expect `under-repair`, and then the right answer after the repair | The absent service could still change the draft (N4010). Rejections that no value could change are still demanded at once |

@@ -175,7 +175,7 @@ final class FenceTest extends ThreeDepots {
   }
 
   @Test
-  void aRejectionThatTheRepairWouldNotChangeIsGivenAtOnce() {
+  void soIsOneThatTheDraftRejectsToo_sinceAnAbsentDepotMayYetRestock() {
     ann.call(north.restock, amount(5));
     bot.call(north.take, amount(3));
     Network.Hold reports = cut(group(east), cluster.coordinator());
@@ -183,10 +183,11 @@ final class FenceTest extends ThreeDepots {
     pass(200);
 
     assertRefused(Problem.UNDER_REPAIR, () -> ann.call(north.take, amount(5)));
-    assertRefused(Problem.REJECTED, () -> ann.call(north.take, amount(6)));
+    assertRefused(Problem.UNDER_REPAIR, () -> ann.call(north.take, amount(6)));
 
     reports.release();
     unpick.finish(repair);
+    assertRefused(Problem.REJECTED, () -> ann.call(north.take, amount(6)));
     assertThat(unpick.show(repair).fences()).isZero();
   }
 
