@@ -167,6 +167,19 @@ public record Position(long clock, int issuer, String suffix) implements Compara
     return root;
   }
 
+  /**
+   * For a live action that makes no calls: the first of a row of places right after it. For one of
+   * those places: the next.
+   */
+  public Position nextChild() {
+    int index = 0;
+    if (!isLive()) {
+      char unit = suffix.charAt(2);
+      index = 1 + (unit < WIDE_INDEX ? unit : suffix.charAt(3) << 16 | suffix.charAt(4));
+    }
+    return new Position(clock, issuer, "").child(index, index, null);
+  }
+
   /** The least position above this one: a bound, never an action's. */
   public Position successor() {
     return new Position(clock, issuer, suffix + "\0");

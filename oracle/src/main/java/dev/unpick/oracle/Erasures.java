@@ -1,18 +1,27 @@
 package dev.unpick.oracle;
 
 import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
-/** The rule for an erasure: no order is about it, and after a key's last one that has no row. */
+/**
+ * The rule for an erasure: no order is about it, and after a key's last one that has no row. A
+ * replay may divide the deleting among further pieces as it likes, and the last must finish it.
+ */
 final class Erasures {
   /** By erased key, every row that has been written under it. */
   private final Map<Key, Set<RowRef>> written = new ConcurrentHashMap<>();
+
+  /** By erasure, the last of its pieces, if it has any. */
+  private final Map<Position, Position> lastPieces = new ConcurrentHashMap<>();
 
   private record Key(int partition, String name) {}
 
@@ -20,13 +29,20 @@ final class Erasures {
   void survey(int partition, Action action) {
     if (action.isErasure() && action.run().input().equals(Action.WHOLE_KEY)) {
       written.put(new Key(partition, action.key()), Set.of());
+    } else if (action.isErasure() && !action.position().isLive()) {
+      lastPieces.merge(erasureOf(action), action.position(), Position::max);
     }
+  }
+
+  private static Position erasureOf(Action piece) {
+    return new Position(piece.position().clock(), piece.position().issuer(), "");
   }
 
   /** The same keys with no rows yet, for one replay. */
   Erasures afresh() {
     var fresh = new Erasures();
     written.keySet().forEach(key -> fresh.written.put(key, new LinkedHashSet<>()));
+    fresh.lastPieces.putAll(lastPieces);
     return fresh;
   }
 
@@ -42,10 +58,15 @@ final class Erasures {
     Run first = subject.action().run();
     var rows = new LinkedHashSet<RowRef>();
     first.writes().forEach(write -> rows.add(write.row()));
-    if (first.input().equals(Action.WHOLE_KEY)) {
-      written.getOrDefault(new Key(subject.partition(), subject.action().key()), Set.of()).stream()
-          .filter(row -> !now.get(row).equals(Cells.EMPTY))
-          .forEach(rows::add);
+    Action action = subject.action();
+    if (first.input().equals(Action.WHOLE_KEY) || !action.position().isLive()) {
+      boolean isLast =
+          lastPieces.getOrDefault(erasureOf(action), action.position()).equals(action.position());
+      Stream<RowRef> candidates =
+          isLast
+              ? written.getOrDefault(new Key(subject.partition(), action.key()), Set.of()).stream()
+              : subject.recorded().current().writes().stream().map(Write::row);
+      candidates.filter(row -> !now.get(row).equals(Cells.EMPTY)).forEach(rows::add);
     }
     return Judgement.of(Run.erasing(first.input(), rows));
   }

@@ -320,7 +320,13 @@ public final class ErasedKeys {
   public boolean hides(String name, Position position) {
     Mark mark = any() ? marks.get(name) : null;
     return mark != null
-        && ((hasQueue && queue.get(name) != null) || !mark.erasures.getLast().isBefore(position));
+        && ((hasQueue && queue.get(name) != null)
+            || isAtOrBefore(position, mark.erasures.getLast()));
+  }
+
+  /** The pieces that a replay adds to an erasure have its clock value and its issuer. */
+  private static boolean isAtOrBefore(Position position, Position erasure) {
+    return !erasure.isBefore(new Position(position.clock(), position.issuer(), ""));
   }
 
   /** A repair has drafted a key's actions from a position on. Returns the erasures after that. */

@@ -66,6 +66,10 @@ final class ChangePropagation {
     }
   }
 
+  void queue(Position later, Visit visit) {
+    queue.merge(later, visit, Visit::plus);
+  }
+
   /** Sends cursors on past an action, but not for the cells that it sets or did set. */
   void pass(List<Cursor> cursors, Position position, DraftSource source, Run run) {
     for (Cursor cursor : cursors) {

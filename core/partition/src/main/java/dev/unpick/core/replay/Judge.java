@@ -1,19 +1,11 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.exec.Program;
-import dev.unpick.model.Cells;
-import dev.unpick.model.Position;
-import dev.unpick.model.RowRef;
-import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
-import dev.unpick.model.history.Write;
-import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +29,6 @@ final class Judge {
 
   /** Null if the action stands as published. The earlier draft is returned if it still holds. */
   @Nullable Revision judge(@Nullable Revision drafted) {
-    if (replayContext.action.isErasure()) {
-      return erasure();
-    }
     Revision outcome = weigh(drafted == null ? null : SideQuestions.plain(drafted));
     Revision standing = Objects.requireNonNullElse(outcome, published);
     Doubt doubt =
@@ -53,37 +42,6 @@ final class Judge {
             || Objects.equals(doubt, replayContext.stored.standing().doubt())
         ? null
         : replayContext.revision(published.run(), doubt, published.wouldSucceed());
-  }
-
-  /** It deletes the rows that it found then, and any others that its key has now. */
-  private @Nullable Revision erasure() {
-    Run recorded = replayContext.action.run();
-    if (!recorded.input().equals(Action.WHOLE_KEY)) {
-      return null;
-    }
-    var others = new TreeSet<>(Publication.ROW_ORDER);
-    published.run().writes().forEach(write -> others.add(write.row()));
-    replayContext.view.draft.forEachChangedRow(others::add);
-    List<RowRef> found = recorded.writes().stream().map(Write::row).toList();
-    found.forEach(others::remove);
-    others.removeIf(
-        row ->
-            Cells.gather(
-                    replayContext.setting.schema().cells(row.table()), it -> source.cell(row, it))
-                .equals(Cells.EMPTY));
-    Run run =
-        Run.erasing(recorded.input(), Stream.concat(found.stream(), others.stream()).toList());
-    if (run.writes().equals(published.run().writes().stream().map(Write::effect).toList())) {
-      return null;
-    }
-    RowRef first =
-        Stream.concat(others.stream(), published.run().writes().stream().map(Write::row))
-            .filter(row -> (run.write(row) == null) != (published.run().write(row) == null))
-            .findFirst()
-            .orElseThrow();
-    Position position = replayContext.action.position();
-    replayContext.trigger = new Trigger.Read(replayContext.setting.partition(), first, 0, position);
-    return replayContext.revision(run, null, false);
   }
 
   private @Nullable Revision weigh(@Nullable Revision drafted) {

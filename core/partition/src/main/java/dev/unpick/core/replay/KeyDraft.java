@@ -24,11 +24,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,16 +195,27 @@ public final class KeyDraft {
     return rows.values().stream().filter(row -> row.changed != 0 && !Terms.isRange(row.ref));
   }
 
-  /** With those in the spill. It may show one twice. */
-  void forEachChangedRow(Consumer<RowRef> visitor) {
-    changedRows().forEach(row -> visitor.accept(row.ref));
-    if (spill != null) {
-      spill
-          .rowsFrom(new RowRef(0, ""), store)
-          .forEachRemaining(
-              stored ->
-                  Stream.of(Spill.rowOf(stored)).filter(it -> !Terms.isRange(it)).forEach(visitor));
-    }
+  /** The first real rows that it has changed from one on, in order, with those in the spill. */
+  List<RowRef> changedRowsFrom(RowRef from, int limit) {
+    Stream<RowRef> spilled =
+        spill == null
+            ? Stream.of()
+            : StreamSupport.stream(
+                    Spliterators.spliteratorUnknownSize(
+                        spill.rowsFrom(from, store), Spliterator.ORDERED),
+                    false)
+                .map(Spill::rowOf)
+                .filter(it -> !Terms.isRange(it))
+                .limit(limit);
+    Stream<RowRef> held =
+        changedRows()
+            .map(row -> row.ref)
+            .filter(it -> Publication.ROW_ORDER.compare(it, from) >= 0);
+    return Stream.concat(held, spilled)
+        .sorted(Publication.ROW_ORDER)
+        .distinct()
+        .limit(limit)
+        .toList();
   }
 
   /** The draft must not change any more. Afterwards any thread may use its final rows. */

@@ -49,6 +49,7 @@ final class Redraft {
   private final @Nullable Revision revision;
   private final Run run;
   private RevisionEntry.@Nullable Waiting waiting;
+  private @Nullable ErasurePiece erasure;
 
   Redraft(KeyView view, ChangePropagation spread, VisitedAction visited, Visit visit) {
     this.view = view;
@@ -109,6 +110,10 @@ final class Redraft {
   }
 
   private @Nullable Revision judge(@Nullable Revision reusable) {
+    if (stored.action().isErasure()) {
+      erasure = new ErasurePiece(view, stored, source);
+      return erasure.judge(visit.offer(), was);
+    }
     Revised past = lineage.past();
     Revision judged =
         new Judge(new ReplayContext(view, past, visited.offered(), source)).judge(reusable);
@@ -151,6 +156,9 @@ final class Redraft {
     bench.findings.addAll(notices);
     spread.cells(position, visited.steps(), footprint.steps, moved);
     spread.pass(visit.cursors(), position, source, run);
+    if (erasure != null) {
+      erasure.passOn(spread);
+    }
     bench.visits.judged(position, waiting == null);
     noteUses();
   }
