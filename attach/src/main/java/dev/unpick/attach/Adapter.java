@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.attach.feed.Blocker;
 import dev.unpick.attach.feed.Feeder;
+import dev.unpick.attach.feed.Reading;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Sessions;
@@ -14,6 +15,7 @@ import dev.unpick.postgres.Postgres;
 import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.Words;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -65,9 +67,18 @@ public final class Adapter {
       var blocker = new Blocker(Sessions.prepare(blocking), service, partition, terminal::warn);
       var packer = new Packer(pack);
       long journal = installed.journal();
-      var feeder = new Feeder(feed, packer, journal, partition, blocker);
-      var undoer =
-          new Undoer(exclusive(undoing, 2, service, terminal), packer, journal, partition, LULL);
+      Sql undo = exclusive(undoing, 2, service, terminal);
+      var reading = new Reading(feed, packer, journal, partition);
+      var feeder = new Feeder(feed, packer, reading, blocker);
+      var undoer = new Undoer(undo, packer, journal, reading::sync, LULL);
+      if (reading.repeats() > 0) {
+        terminal.warn(
+            service
+                + ": another cluster, or history that is lost, may have read "
+                + Words.count(reading.repeats(), "transaction")
+                + " of the journal. What their rows send outside awaits a decision. Give that"
+                + " history's revocations again");
+      }
       terminal.say(service + ": attached, and following");
       var ends = new ExecutorCompletionService<Boolean>(threads);
       try {

@@ -30,7 +30,7 @@ final class Entries {
 
   private Entries() {}
 
-  static Sync.Entry of(Commit commit, List<RowName> parents, Layouts layouts) {
+  static Sync.Entry of(Commit commit, List<RowName> parents, Layouts layouts, boolean again) {
     var rows = new ArrayList<RowChange>();
     for (Edit edit : commit.edits()) {
       Layout table = edit.layout();
@@ -57,7 +57,8 @@ final class Entries {
         aliases(commit, layouts),
         dropped(commit, parents, layouts),
         ruled.equals(Ruled.NOTHING) ? null : ruled,
-        CommitSources.of(commit, tables));
+        CommitSources.of(commit, tables),
+        again ? true : null);
   }
 
   private static @Nullable Map<Long, List<Integer>> dropped(

@@ -26,7 +26,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +48,7 @@ public final class Feeder {
   private final Sql sql;
   private final Packer packer;
   private final Journal journal;
-  private final long id;
-  private final Function<Sync, Synced> partition;
+  private final Reading reading;
   private final Blocker blocker;
   private final Erasures erasures;
   private final ArrayDeque<Commit> unsent = new ArrayDeque<>();
@@ -66,25 +64,15 @@ public final class Feeder {
   private long expiredNanos = System.nanoTime() - EXPIRY_PAUSE.toNanos();
 
   /** The connection is its own, and commits each statement. */
-  public Feeder(Sql sql, Packer packer, long id, Function<Sync, Synced> partition, Blocker blocker)
-      throws SQLException {
+  public Feeder(Sql sql, Packer packer, Reading reading, Blocker blocker) throws SQLException {
     this.sql = sql;
     this.packer = packer;
-    this.id = id;
-    this.partition = partition;
+    this.reading = reading;
     journal = new Journal(sql, packer.layouts());
     this.blocker = blocker;
     erasures = new Erasures(sql, packer);
     Sessions.pinText(sql);
-    state = partition.apply(Sync.asking(id));
-    if (journal.hasLost(new Sync.Mark(state.number(), state.micros()))
-        || journal.hasLost(state.reached())) {
-      LostSteps.report(sql, id, partition);
-      throw new CommandFailure(
-          "The database has lost transactions that Unpick has recorded, as after a restore or a"
-              + " failover to a standby that lagged. Each undo that it has lost awaits a decision."
-              + " Run `unpick attach remove`, and install again");
-    }
+    state = reading.start();
   }
 
   /** Does what there is to do. Returns whether there is more at once. */
@@ -142,7 +130,11 @@ public final class Feeder {
         }
       }
       Sync.Entry entry =
-          Entries.of(commit, new Parents(sql, packer.layouts()).of(commit), packer.layouts());
+          Entries.of(
+              commit,
+              new Parents(sql, packer.layouts()).of(commit),
+              packer.layouts(),
+              reading.isAgain(commit));
       entries.add(entry);
       cells +=
           entry.parents().size() + entry.via().size() + 2 * requireNonNull(entry.aliases()).size();
@@ -160,16 +152,17 @@ public final class Feeder {
     boolean current = state.number() + entries.size() >= last;
     long before = state.number();
     state =
-        partition.apply(
-            Sync.feeding(id, enforced, List.copyOf(shapes.values()), entries, current, erased));
+        reading.sync(
+            Sync.feeding(
+                reading.journal(),
+                enforced,
+                List.copyOf(shapes.values()),
+                entries,
+                current,
+                erased));
+    reading.note(state);
     if (state.number() > before) {
       namedLayouts.addAll(shapes.keySet());
-    } else if (state.number() < before) {
-      // Unpick has been restored.
-      unsent.clear();
-      namedLayouts.clear();
-      blockedVersion = NO_VERSION;
-      enforced = NO_VERSION;
     }
     unsent.removeIf(commit -> commit.number() <= state.number());
   }

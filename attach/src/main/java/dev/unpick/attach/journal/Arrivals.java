@@ -52,7 +52,9 @@ final class Arrivals {
         row.set(slot, requireNonNull(arrival.after()).get(slot));
       }
     }
-    var insert = new Edit(edit.layout(), null, row, (arrival != null ? arrival : edit).intent());
+    var insert =
+        new Edit(
+            edit.layout(), null, row, (arrival != null ? arrival : edit).intent(), edit.sends());
     var place = new Place(insert.row(), entry.newTuple());
     release(place); // A rewrite of the table uses tuples again.
     held.put(place, insert);

@@ -16,6 +16,7 @@ import java.util.Set;
  * @param reaches if it is the adapter's own undo, the earliest number that it was about. Otherwise
  *     0
  * @param unreadable a table of which it changed a row that could not be read, or empty
+ * @param unsent the layouts under which it inserted rows to be sent that could not be read
  * @param triggered the generations of the tables that only its triggers changed
  * @param seen the rows that its {@linkplain Witness witnesses} showed
  */
@@ -31,6 +32,7 @@ public record Commit(
     List<String> receipts,
     long reaches,
     String unreadable,
+    List<Layout> unsent,
     List<Edit> edits,
     List<Long> triggered,
     List<Edit> seen) {
@@ -52,6 +54,7 @@ public record Commit(
         receipts,
         reaches,
         unreadable,
+        unsent,
         edits.stream().filter(it -> !rows.contains(it.row())).toList(),
         triggered,
         seen.stream().filter(it -> !rows.contains(it.row())).toList());
@@ -66,6 +69,7 @@ public record Commit(
         .number(beganMicros)
         .text(role);
     out.list(labels, Encoder::text).list(receipts, Encoder::text).number(reaches).text(unreadable);
+    out.list(unsent, (to, layout) -> to.number(layout.id()));
     out.list(edits, (to, edit) -> edit.write(to)).list(triggered, Encoder::number);
     out.list(seen, (to, row) -> row.write(to));
   }
@@ -83,6 +87,7 @@ public record Commit(
         in.list(Decoder::text),
         in.number(),
         in.text(),
+        format < 5 ? List.of() : in.list(from -> layouts.byId(from.number())),
         in.list(from -> Edit.read(from, layouts, format)),
         format < 4 ? List.of() : in.list(Decoder::number),
         format < 4 ? List.of() : in.list(from -> Edit.read(from, layouts, format)));

@@ -17,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before null for an insert
  * @param after null for a delete
+ * @param sends the transaction inserted this row in a table that is sent, and left it like this
  */
-public record Edit(Layout layout, @Nullable Image before, @Nullable Image after, Intent intent) {
+public record Edit(
+    Layout layout, @Nullable Image before, @Nullable Image after, Intent intent, boolean sends) {
+  public Edit(Layout layout, @Nullable Image before, @Nullable Image after, Intent intent) {
+    this(layout, before, after, intent, false);
+  }
+
   public RowName row() {
     return layout.nameOf(requireNonNull(before != null ? before : after));
   }
@@ -104,11 +110,6 @@ public record Edit(Layout layout, @Nullable Image before, @Nullable Image after,
     return part;
   }
 
-  /** Whether it is the insert that stands for the second half of a change of key. */
-  public boolean isMove() {
-    return before == null && !intent.named().isEmpty();
-  }
-
   public boolean isUpdate() {
     return before != null && after != null;
   }
@@ -129,6 +130,7 @@ public record Edit(Layout layout, @Nullable Image before, @Nullable Image after,
       }
     }
     intent.write(out);
+    out.flag(sends);
   }
 
   static Edit read(Decoder in, Layouts layouts, int format) {
@@ -144,7 +146,10 @@ public record Edit(Layout layout, @Nullable Image before, @Nullable Image after,
         after.set(column.slot(), in.flag() ? in.optional(Decoder::text) : from);
       }
     }
-    var edit = new Edit(layout, before, after, Intent.read(in, format));
+    Intent intent = Intent.read(in, format);
+    // Format 4 did not follow a row through its transaction, so its insert has to stand for it.
+    boolean sends = format < 5 ? before == null && intent.named().isEmpty() : in.flag();
+    var edit = new Edit(layout, before, after, intent, sends);
     return format == 1 ? edit.markDigests(null) : edit;
   }
 }

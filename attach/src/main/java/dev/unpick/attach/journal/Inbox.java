@@ -42,6 +42,7 @@ public final class Inbox {
    * @param oldTuple where the row was stored. Empty in an entry of an earlier format
    * @param sharesKey the row that had its key may have yet to leave
    * @param path an update's search path, if that is known
+   * @param sends it is the last change of one of its transaction's {@link NetInserts}
    */
   record Entry(
       String place,
@@ -58,6 +59,7 @@ public final class Inbox {
       boolean sharesKey,
       boolean byTrigger,
       @Nullable String path,
+      boolean sends,
       Texts texts) {}
 
   /** An image is empty if there is none. Unless they are readable, neither is to be used. */
@@ -89,14 +91,14 @@ public final class Inbox {
    * restored. So boots go in the order in which their rows came into this server's table, and by
    * the clock only if one restore brought several.
    */
-  void read(String floor, Taker taker) throws SQLException {
+  void read(String floor, Layouts layouts, Taker taker) throws SQLException {
     String small = "size <= " + PAGED_BYTES;
     sql.forEach(
         """
         select %s, place, size, xid::text::bigint, (extract(epoch from boot) * 1e6)::bigint,
           (extract(epoch from max(at) over whole) * 1e6)::bigint, (extract(epoch from began) * 1e6)::bigint,
-          rel::oid, %s, %s, abridged, old_tuple, new_tuple, shares_key, by_trigger, %s
-        from unpick.waiting, lateral (select coalesce(octet_length(old), 0)::bigint + octet_length(new)
+          rel::oid, %s, %s, abridged, old_tuple, new_tuple, shares_key, by_trigger, %s, sends
+        from unpick.waiting left join (%s) net using (place), lateral (select coalesce(octet_length(old), 0)::bigint + octet_length(new)
           + coalesce(octet_length(statement), 0) + coalesce(octet_length(receipts), 0)) sized (size)
         where xid >= ?::xid8 window era as (partition by boot), whole as (partition by boot, xid)
         order by boot is not null, max(age(stored_by)) over era desc, min(at) over era, max(turn) over whole, waiting.xid, turn, at
@@ -105,7 +107,8 @@ public final class Inbox {
                 texts(small, small),
                 legible.formatted("role"),
                 legible.formatted(LABEL),
-                legible.formatted("path")),
+                legible.formatted("path"),
+                NetInserts.query(sql, layouts, floor)),
         row -> taker.take(entry(row)),
         floor);
   }
@@ -147,6 +150,7 @@ public final class Inbox {
         row.getBoolean(18),
         row.getBoolean(19),
         row.getString(20),
+        row.getBoolean(21),
         size <= PAGED_BYTES ? Texts.of(row) : fetch(place, size));
   }
 

@@ -63,6 +63,11 @@ public final class InboxReader {
   private String role = "";
   private String unreadable = "";
   private final List<String> unread = new ArrayList<>();
+  private final Map<Long, Layout> unsent = new TreeMap<>();
+
+  /** The entries are the adapter's, which moves rows that have come back to other partitions. */
+  private boolean moving;
+
   private final Set<RowName> parents = new HashSet<>();
   private int parentCells;
   private long boot;
@@ -90,7 +95,7 @@ public final class InboxReader {
       Sql sql, Inbox inbox, Layouts layouts, long after, String floor, Sink sink)
       throws SQLException {
     var reader = new InboxReader(sql, layouts, after, inbox.latePredecessors(floor), sink);
-    inbox.read(floor, reader::take);
+    inbox.read(floor, layouts, reader::take);
     reader.end(true);
     return reader;
   }
@@ -112,6 +117,7 @@ public final class InboxReader {
       end(true);
       xid = entry.xid();
       boot = entry.boot();
+      moving = false;
       micros = entry.micros();
       beganMicros = entry.beganMicros();
     }
@@ -129,6 +135,7 @@ public final class InboxReader {
         // What follows is no part of the undo: it stands, or is undone, like anybody's work.
         end(true);
         beganMicros = micros;
+        moving = true;
       } else if (said.equals("layout")) {
         early.releaseAll();
         layouts.reach(sql, marked);
@@ -151,7 +158,14 @@ public final class InboxReader {
         || !add(layout, entry, said.equals(AGAIN) ? longStatement : said)) {
       unreadable = layout == null ? "the table with the oid " + entry.rel() : layout.name();
       unread.add(entry.place());
+      if (layout != null && sends(entry)) {
+        unsent.put(layout.id(), layout);
+      }
     }
+  }
+
+  private boolean sends(Inbox.Entry entry) {
+    return entry.sends() && reaches == 0 && !moving;
   }
 
   private void witness(@Nullable Layout table, Inbox.Texts texts) {
@@ -183,7 +197,7 @@ public final class InboxReader {
     }
     byTriggers.merge(layout.generation(), entry.byTrigger(), Boolean::logicalAnd);
     if (before == null || after == null) {
-      early.take(new Edit(layout, before, after, Intent.NONE), entry);
+      early.take(new Edit(layout, before, after, Intent.NONE, sends(entry)), entry);
     } else if (layout.hasKey() && layout.nameOf(before).equals(layout.nameOf(after))) {
       if (statement == null || !statement.is(said, entry.path(), layout)) {
         statement =
@@ -195,12 +209,13 @@ public final class InboxReader {
                 layouts.circularKeysOf(layout));
       }
       early.take(
-          new Edit(layout, before, after, statement.intentFor(before, after))
+          new Edit(layout, before, after, statement.intentFor(before, after), sends(entry))
               .markDigests(entry.abridged()),
           entry);
     } else {
       early.take(new Edit(layout, before, null, Intent.NONE), entry);
-      early.take(new Edit(layout, null, after, Intent.naming(layout.body().key())), entry);
+      early.take(
+          new Edit(layout, null, after, Intent.naming(layout.body().key()), sends(entry)), entry);
     }
     return true;
   }
@@ -264,6 +279,7 @@ public final class InboxReader {
               List.copyOf(receipts),
               reaches,
               unreadable,
+              last ? List.copyOf(unsent.values()) : List.of(),
               Chains.ordered(edits),
               byTriggers.keySet().stream().filter(byTriggers::get).toList(),
               last ? seen : List.of()));
@@ -279,6 +295,7 @@ public final class InboxReader {
       part = 0;
       reaches = 0;
       unreadable = "";
+      unsent.clear();
       names.clear();
       byTriggers.clear();
       receipts.clear();

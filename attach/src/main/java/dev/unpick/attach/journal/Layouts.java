@@ -120,6 +120,14 @@ public final class Layouts {
     return byRel.get(rel);
   }
 
+  /** The oids of the tables whose rows are sent. */
+  List<Long> sendingTables() {
+    return byRel.values().stream()
+        .filter(it -> it.rel() > 0 && it.body().rules() != null && it.body().rules().send() != null)
+        .map(Layout::rel)
+        .toList();
+  }
+
   /** What a changed row referred to, before or after. The times are those of its transaction. */
   public List<Reference> parentsOf(Edit edit, long beganMicros, long micros) {
     var parents = new ArrayList<Reference>();

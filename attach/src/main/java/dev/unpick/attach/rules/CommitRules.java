@@ -38,8 +38,7 @@ public final class CommitRules {
     Edit last;
     boolean inserted;
 
-    /** It is a row that only got this key. */
-    boolean moved;
+    boolean sends;
 
     Written(Edit first) {
       before = first.before();
@@ -48,10 +47,8 @@ public final class CommitRules {
 
     void add(Edit edit) {
       last = edit;
-      if (edit.before() == null) {
-        inserted = true;
-        moved = edit.isMove();
-      }
+      inserted |= edit.before() == null;
+      sends = edit.sends() || (sends && edit.isUpdate());
       for (Layout.Column column : edit.layout().columns()) {
         if (!edit.isUpdate() || edit.how(column) != CellChange.How.SAW) {
           slots.add(column.slot());
@@ -118,9 +115,15 @@ public final class CommitRules {
       }
       if (row.last.after() != null) {
         own.derive().forEach(rule -> found.derive(rule, row));
-        if (own.send() != null && row.inserted && !row.moved) {
-          found.send(own.send(), row.last);
+        if (own.send() != null && row.sends) {
+          found.send(own, row);
         }
+      }
+    }
+    for (Layout table : commit.unsent()) {
+      TableRules own = rulesOf.apply(table);
+      if (own != null && own.send() != null) {
+        found.rowsSentBy(table, own).add(Sending.Row.unreadIn(commit.xid()));
       }
     }
     found.derivations.sort(Comparator.comparingInt(Ranked::rank));
@@ -250,27 +253,37 @@ public final class CommitRules {
     return Optional.of(rules.size() - 1);
   }
 
-  private void send(Sending.Target target, Edit edit) {
-    Layout layout = edit.layout();
+  private void send(TableRules own, Written row) {
+    Layout layout = row.last.layout();
+    Sending.Target target = requireNonNull(own.send());
     var values = new TreeMap<String, String>();
     int chars = 0;
     boolean whole = true;
     for (Layout.Column column : layout.columns()) {
-      String value = requireNonNull(edit.after()).get(column.slot());
-      if (value != null
-          && target.members().stream().anyMatch(it -> it.column().equals(column.name()))) {
+      String value = requireNonNull(row.last.after()).get(column.slot());
+      if (value != null && target.sends(column.name())) {
         values.put(column.name(), value);
         chars += value.length();
         whole &= !Values.isAbridged(value);
       }
     }
-    sends
-        .computeIfAbsent(
-            layout.id(),
-            _ -> new Sending(layout.name(), layout.generation(), target, new ArrayList<>()))
-        .rows()
+    List<String> derived =
+        own.derive().stream().map(TableRules.Derive::column).filter(target::sends).toList();
+    rowsSentBy(layout, own)
         .add(
             new Sending.Row(
-                edit.row().key(), whole && chars <= Sending.MOST_CHARS ? values : null));
+                row.last.row().key(),
+                whole && chars <= Sending.MOST_CHARS ? values : null,
+                row.inserted || derived.isEmpty() ? null : layout.cells(derived),
+                null));
+  }
+
+  private List<Sending.Row> rowsSentBy(Layout table, TableRules own) {
+    Sending.Target target = requireNonNull(own.send());
+    return sends
+        .computeIfAbsent(
+            table.id(),
+            _ -> new Sending(table.name(), table.generation(), target, new ArrayList<>()))
+        .rows();
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.attach.rules;
 
+import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.InboxReader;
 import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Layouts;
@@ -8,24 +9,46 @@ import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
-/** Finds the rows that are to be sent, and that Unpick has not been told of. */
+/** The rows that are to be sent, and that Unpick has not been told of. */
 public final class UnsentRows {
-  private UnsentRows() {}
+  /** By the number of its entry, each row's table and key. Those in the inbox come after all. */
+  private final NavigableMap<Long, List<String>> rows = new TreeMap<>();
 
-  /** Each as its table and key. It takes the number of the last entry that Unpick has. */
-  public static List<String> after(Sql sql, long recorded) throws SQLException {
-    var rows = new ArrayList<String>();
+  /**
+   * Reads all after an entry. It needs a transaction, and nothing is added until that has ended.
+   */
+  public void readAfter(Sql sql, long recorded) throws SQLException {
+    sql.run("lock table unpick.waiting, unpick.journal in share mode");
+    rows.clear();
     var journal = new Journal(sql, new Layouts(sql));
+    long packed = journal.last();
     InboxReader.Sink sink =
         commit -> {
           for (Sending sending :
               CommitRules.of(commit, it -> it.body().rules(), _ -> null).sends()) {
-            sending.rows().forEach(row -> rows.add(sending.table() + " " + row.key()));
+            // A database that has lost transactions gives their numbers again.
+            long number = commit.number() > packed ? Long.MAX_VALUE : commit.number();
+            List<String> own = rows.computeIfAbsent(number, _ -> new ArrayList<>());
+            sending.rows().forEach(row -> own.add(sending.table() + " " + row.key()));
           }
         };
-    journal.scan(recorded + 1, Long.MAX_VALUE, null, sink);
-    InboxReader.peek(sql, journal.layouts(), journal.last(), sink);
-    return rows;
+    for (List<Commit> page = journal.from(recorded + 1);
+        !page.isEmpty();
+        page = journal.from(page.getLast().number() + 1)) {
+      for (Commit commit : page) {
+        sink.accept(commit);
+      }
+    }
+    InboxReader.peek(sql, journal.layouts(), packed, sink);
+  }
+
+  /** Those of the entries after one number, up to another. */
+  public List<String> between(long after, long through) {
+    return rows.subMap(after, false, Math.max(after, through), true).values().stream()
+        .flatMap(List::stream)
+        .toList();
   }
 }

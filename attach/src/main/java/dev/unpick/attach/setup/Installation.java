@@ -8,6 +8,7 @@ import dev.unpick.attach.journal.Inbox;
 import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Principals;
 import dev.unpick.model.attach.Rule;
+import dev.unpick.model.attach.Sending;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.CommandFailure;
@@ -219,6 +220,8 @@ public record Installation(
         .replace("${KIND}", resource("kind.sql").strip())
         .replace("${ENTRY}", Inbox.COLUMNS)
         .replace("${MOST_CHILDREN}", Integer.toString(Rule.MOST_CHILDREN))
+        .replace("${READING}", resource("reading.sql").strip())
+        .replace("${MOST_SENT}", Integer.toString(Sending.MOST_CHARS))
         .replace("${PINNED}", PINNED)
         .replace("${TRUNCATERS}", resource("truncaters.sql").strip())
         .replace("${TABLES}", resource("tables.sql").strip());
@@ -237,11 +240,20 @@ public record Installation(
   public static void install(
       Sql sql, String service, List<String> pools, List<String> excluded, String rules)
       throws SQLException, InterruptedException {
-    yielding(sql, script(sql, service, pools, excluded, rules));
+    String script = script(sql, service, pools, excluded, rules);
+    yielding(sql, () -> sql.script(script));
   }
 
-  /** All or nothing, but for the tables that are more than one transaction can lock. */
   public static void remove(Sql sql) throws SQLException, InterruptedException {
+    remove(sql, () -> {});
+  }
+
+  /**
+   * The triggers go all or none, but for the tables that are more than one transaction can lock.
+   *
+   * @param lastLook comes when nothing more is recorded, in the transaction that drops the journal
+   */
+  public static void remove(Sql sql, Sql.Step lastLook) throws SQLException, InterruptedException {
     String unwatch = "set local client_min_messages = warning;" + EventTriggers.IDLE;
     boolean hasRechecks = requireNonNull(find(sql)).format >= 3;
     String restoring = RESTORING.replace("${REVERSAL}", hasRechecks ? REVERSAL : "null::text");
@@ -251,28 +263,40 @@ public record Installation(
     for (String table : tables.subList(together, tables.size())) {
       steps.add(RESTORE_TABLES.formatted(restoring, table));
     }
-    steps.add(
-        RESTORE_TABLES.formatted(restoring, String.join(",", tables.subList(0, together)))
-            + "drop schema unpick cascade");
-    for (int done = 0; done < steps.size(); done++) {
+    steps.add(RESTORE_TABLES.formatted(restoring, String.join(",", tables.subList(0, together))));
+    for (int done = 0; done <= steps.size(); done++) {
       try {
-        yielding(sql, unwatch + steps.get(done));
+        if (done < steps.size()) {
+          String step = unwatch + steps.get(done);
+          yielding(sql, () -> sql.script(step));
+        } else {
+          // The application waits for none of this, however long the look takes.
+          yielding(
+              sql,
+              () -> {
+                lastLook.run();
+                sql.script(unwatch + "drop schema unpick cascade");
+              });
+        }
       } catch (SQLException | CommandFailure e) {
         if (done == 0) {
           throw e;
         }
         throw new CommandFailure(
-            done + " tables are no longer recorded or blocked. " + e.getMessage(), e);
+            "%s tables are no longer recorded or blocked. Run this again. %s"
+                .formatted(done < steps.size() ? done : "The", e.getMessage()),
+            e);
       }
     }
   }
 
   /** Writers queue behind a wait for a table's lock, so each wait is short. */
-  private static void yielding(Sql sql, String script) throws SQLException, InterruptedException {
+  private static void yielding(Sql sql, Sql.Step step) throws SQLException, InterruptedException {
     sql.connection().setAutoCommit(false);
     for (int tries = 1; ; tries++) {
       try {
-        sql.script("set local lock_timeout = '200ms'; " + script);
+        sql.script("set local lock_timeout = '200ms'");
+        step.run();
         sql.connection().setAutoCommit(true);
         return;
       } catch (SQLException e) {

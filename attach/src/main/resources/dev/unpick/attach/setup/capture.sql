@@ -27,27 +27,39 @@ begin
     message = format('Unpick could not undo a TRUNCATE of %I', tg_table_name), hint = 'Use DELETE.';
 end $$;
 
--- The check of a deferrable key can wait for another transaction, as late as the commit. So a writer
--- takes its turn after that. The deferred trigger is on a table of its own, since PostgreSQL refuses
--- to alter one that has a trigger pending.
+-- A writer takes its turn as it commits if others' rules read its rows, since those see the old values
+-- until then. So it does if its key is deferrable, since that check can wait for another transaction.
+-- The deferred triggers are on a table of their own, since PostgreSQL refuses to alter one that has a
+-- trigger pending. The first only queues the second, which then outlasts the application's own deferred
+-- triggers and a SET CONSTRAINTS.
 create or replace function unpick.take_turn() returns trigger language plpgsql security definer
 set search_path = pg_catalog, pg_temp set enable_seqscan = off as $$
+declare
+  due text := current_setting('unpick.turn', true);
 begin
-  if tg_relid = 'unpick.turns'::regclass then
-    delete from unpick.turns where ctid = new.ctid;
-    perform unpick.mark('turn', 0);
+  if tg_relid <> 'unpick.due_turns'::regclass then
+    if due is distinct from 'due' then
+      due := set_config('unpick.turn', 'due', true);
+      insert into unpick.due_turns default values;
+    end if;
+  elsif tg_op = 'INSERT' then
+    set constraints unpick.take_last_turn deferred;
+    delete from unpick.due_turns where ctid = new.ctid;
   else
-    insert into unpick.turns default values;
+    due := set_config('unpick.turn', '', true);
+    perform unpick.mark('turn', 0);
   end if;
   return null;
 end $$;
 
 do $$
 begin
-  if to_regclass('unpick.turns') is null then
-    create unlogged table unpick.turns ();
-    create constraint trigger take_turn after insert on unpick.turns initially deferred for each row execute function unpick.take_turn();
-    alter table unpick.turns enable always trigger take_turn;
+  if to_regclass('unpick.due_turns') is null then
+    create unlogged table unpick.due_turns ();
+    create constraint trigger take_turn after insert on unpick.due_turns initially deferred for each row execute function unpick.take_turn();
+    alter table unpick.due_turns enable always trigger take_turn;
+    create constraint trigger take_last_turn after delete on unpick.due_turns initially deferred for each row execute function unpick.take_turn();
+    alter table unpick.due_turns enable always trigger take_last_turn;
   end if;
 end $$;
 
@@ -121,10 +133,13 @@ begin
 end $$;
 
 -- The images of a large row's update, with a digest for each long value that stays, and those slots.
+-- A value that can be sent stays whole, since the row may be new.
 create or replace function unpick.abridge(rel oid, old anyelement, new anyelement) returns text[]
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   keys int2[] := (select conkey from pg_constraint where conrelid = rel and contype = 'p');
+  sent jsonb := (
+    select jsonb_path_query_array(body, '$.rules.send.members.column') from unpick.layouts l where l.rel = abridge.rel order by id desc limit 1);
   same_key text;
   olds text;
   news text;
@@ -138,9 +153,10 @@ begin
     into same_key, olds, news, slots
     from pg_attribute,
       format('concat(($1).%1$I) = concat(($2).%1$I) collate "C"', attname) same,
-      format('%L and stays and length(concat(($1).%I)) > 1024 and %s', 
+      format('%L and stays and length(concat(($1).%I)) > %s and %s',
         -- The digest of an enum's value would change with its name.
-        attnum <> all (keys) and (atttypid < 16384 or unpick.form_of(atttypid) = '{}'), attname, same) long,
+        attnum <> all (keys) and (atttypid < 16384 or unpick.form_of(atttypid) = '{}'), attname,
+        case when sent @> to_jsonb(attname) then ${MOST_SENT} else 1024 end, same) long,
       concat('case when num_nulls((%1$s).%2$I) = 1 then null when %3$s',
         ' then ''sha256:'' || encode(sha256(convert_to(unpick.legible(concat((%1$s).%2$I) collate "C"), ''UTF8'')), ''hex'')',
         ' else concat((%1$s).%2$I) end') cell

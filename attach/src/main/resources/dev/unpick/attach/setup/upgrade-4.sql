@@ -13,4 +13,8 @@ begin
   end if;
 end $$;
 
+-- Format 4 did not keep its reader. It was the owner, unless that has lost history or has none of the journal.
+${READING}
+insert into unpick.reading (claim, recorded) select owner, exists (table unpick.journal)::int from unpick.installation;
+
 update unpick.installation set format = 5;

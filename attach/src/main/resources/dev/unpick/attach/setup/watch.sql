@@ -49,6 +49,8 @@ declare
   on_write regproc := 'unpick.guard';
   on_truncate regproc := 'unpick.guard';
   deferring boolean := watched and exists (select from pg_constraint where conrelid = target and contype = 'p' and condeferrable);
+  is_source boolean := watched and exists (
+    select from unpick.rules where jsonb_path_query_array(body, '$.derive.joins.table') @> to_jsonb(unpick.name_of(target)));
   rewriting boolean := cause in ('rewrite', 'conversion');
 begin
   if kind is null then
@@ -72,8 +74,8 @@ begin
     if kind = 'r' then
       perform unpick.keep_trigger(target, '!unpick', 'after insert or update or delete on %s for each row', on_write,
         case when deferring then 'deferrable_key' end);
-      if deferring then
-        perform unpick.keep_trigger(target, '~unpick', 'after insert or update on %s for each row', 'unpick.take_turn');
+      if deferring or is_source then
+        perform unpick.keep_trigger(target, '~unpick', 'after insert or update or delete on %s for each row', 'unpick.take_turn');
       elsif watched and exists (select from pg_trigger where (tgrelid, tgname) = (target, '~unpick')) then
         execute format('drop trigger "~unpick" on %s', target);
       end if;

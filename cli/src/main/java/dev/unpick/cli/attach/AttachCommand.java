@@ -1,10 +1,7 @@
 package dev.unpick.cli.attach;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.unpick.attach.feed.LostSteps;
-import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.rules.RuleShares;
-import dev.unpick.attach.rules.UnsentRows;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Survey;
 import dev.unpick.attach.setup.Verifier;
@@ -15,7 +12,6 @@ import dev.unpick.client.UnpickClient;
 import dev.unpick.model.attach.Sending;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
-import dev.unpick.terminal.ChangeText;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import dev.unpick.terminal.Words;
@@ -23,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -191,34 +188,22 @@ public final class AttachCommand {
 
     @Override
     protected Object run(Terminal terminal, Connection connection) {
-      if (target.url != null) {
-        DatabaseOption.run(
-            target.url,
-            sql -> {
-              if (Installation.find(sql) != null) {
-                Installation installed = Installation.require(sql, service);
-                Synced state = Supervisor.sync(connection, service, Sync.asking(Sync.NO_JOURNAL));
-                installed.requireOwner(sql, state);
-                List<String> unsent =
-                    installed.format() < Journal.FORMAT
-                        ? List.of()
-                        : UnsentRows.after(sql, state.number());
-                if (LostSteps.report(
-                    sql, installed.journal(), sync -> Supervisor.sync(connection, service, sync))) {
-                  terminal.warn(
-                      "The database has lost work of repairs. See `unpick decision list`");
-                }
-                Installation.remove(sql);
-                if (!unsent.isEmpty()) {
-                  terminal.warn(
-                      ChangeText.block(
-                          "These rows were waiting to be sent, and never will be", unsent));
-                }
-              }
-              return true;
-            });
+      Function<Sync, Synced> partition = sync -> Supervisor.sync(connection, service, sync);
+      boolean removed =
+          target.url != null
+              && DatabaseOption.run(
+                  target.url,
+                  sql -> {
+                    boolean isInstalled = Installation.find(sql) != null;
+                    if (isInstalled) {
+                      new Removal(partition, terminal::warn)
+                          .run(sql, Installation.require(sql, service));
+                    }
+                    return isInstalled;
+                  });
+      if (!removed) {
+        var _ = partition.apply(Sync.detaching());
       }
-      var _ = Supervisor.sync(connection, service, Sync.detaching());
       terminal.say(service + " is detached. No repair waits for it any more.");
       return Map.of("detached", service);
     }

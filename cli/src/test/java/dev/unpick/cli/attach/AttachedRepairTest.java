@@ -260,7 +260,7 @@ class AttachedRepairTest extends OnPostgres {
         it ->
             it.blocked() == null || late.isEmpty()
                 ? it
-                : new Synced(0, 0, 0, null, 0, List.of(late.remove()), 0, null, null);
+                : new Synced(0, 0, 0, 0, null, 0, List.of(late.remove()), 0, 0, null, null);
     shop.settle();
 
     assertThat(late).isEmpty();

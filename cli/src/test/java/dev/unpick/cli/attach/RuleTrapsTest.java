@@ -102,9 +102,10 @@ class RuleTrapsTest extends WithRules {
   void soIsOneThatLostARaceBeforeAnyTotalWasWrong() throws Exception {
     run("web", order("a", "jam"));
     Sql slow = shop.connect("clerk");
-    slow.script("begin;" + ShopSql.oneMore("a"));
-    run("biller", ShopSql.bill("a"));
-    slow.script("commit");
+    slow.script("begin");
+    String read = slow.texts("select total from orders").getFirst();
+    run("web", ShopSql.oneMore("a"));
+    slow.script("insert into bills values ('a', 'a', 'a', %s); commit".formatted(read));
     run("web", order("b", "tea"));
     shop.revoke("bot");
     assertThat(paid()).isEqualTo(Map.of("a", 50L));

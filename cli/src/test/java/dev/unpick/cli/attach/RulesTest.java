@@ -31,6 +31,7 @@ class RulesTest extends WithRules {
     open();
     shop.as("bot", BAD_TEA);
     orderAndBill("a", "tea", "jam");
+    shop.settle();
     shop.revoke("bot");
     assertThat(shop.rows("bills")).containsExactly("(a,a,a,150)");
     assertThat(paid()).isEqualTo(Map.of("a", 350L));
@@ -84,6 +85,7 @@ class RulesTest extends WithRules {
     for (String id : List.of("a", "b", "c")) {
       run("biller", ShopSql.bill(id));
     }
+    shop.settle();
     shop.revoke("bot");
     for (Decision asked : shop.asked("wrong-row")) {
       if (!"clerk".equals(asked.action().principal())) {
@@ -315,7 +317,10 @@ class RulesTest extends WithRules {
     shop.settle();
     long recorded = shop.admin.number("select max(last) from unpick.journal");
     orderAndBill("b", "tea");
-    assertThat(UnsentRows.after(shop.own(), recorded)).containsExactly("bills b");
+    var unsent = new UnsentRows();
+    shop.admin.connection().setAutoCommit(false);
+    unsent.readAfter(shop.admin, recorded);
+    assertThat(unsent.between(recorded, Long.MAX_VALUE)).containsExactly("bills b");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.attach.feed.Blocker;
 import dev.unpick.attach.feed.Feeder;
+import dev.unpick.attach.feed.Reading;
 import dev.unpick.attach.journal.Inbox;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.attach.setup.Installation;
@@ -103,6 +104,17 @@ final class Shop implements AutoCloseable {
     settle();
   }
 
+  /** Another cluster, which takes a database over. */
+  Shop(Shop earlier, Catalog catalog) throws SQLException {
+    unpick = TestCluster.of(catalog, Settings.defaults("other"));
+    url = earlier.url;
+    installer = earlier.installer;
+    admin = connect("test");
+    Installation.setOwner(admin, null);
+    restartAdapter();
+    settle();
+  }
+
   Sql connect(String role) throws SQLException {
     connections.add(
         DriverManager.getConnection(url.replace("user=test", "sslmode=disable"), role, ""));
@@ -123,8 +135,10 @@ final class Shop implements AutoCloseable {
     long journal = Installation.require(admin, "shop").journal();
     blocker = new Blocker(own(), "shop", this::answer, _ -> {});
     var packer = new Packer(ownInTransaction());
-    feeder = new Feeder(own(), packer, journal, this::sync, blocker);
-    undoer = new Undoer(ownInTransaction(), packer, journal, this::sync, Duration.ZERO);
+    Sql feed = own();
+    var reading = new Reading(feed, packer, journal, this::sync);
+    feeder = new Feeder(feed, packer, reading, blocker);
+    undoer = new Undoer(ownInTransaction(), packer, journal, reading::sync, Duration.ZERO);
   }
 
   Synced sync(Sync sync) {
@@ -147,7 +161,9 @@ final class Shop implements AutoCloseable {
         unpick
             .cluster()
             .call(unpick.cluster().group(1), new Command.Report(Caller.of("adapter"), sent, cited));
-    assertThat(reply).isInstanceOf(Reply.Reported.class);
+    if (reply instanceof Reply.Refused refusal) {
+      throw new IllegalStateException(refusal.detail());
+    }
     return ((Reply.Reported) reply).state();
   }
 

@@ -23,7 +23,17 @@ class StoredRulesTest extends WithRules {
         .asString()
         .contains("row_security=off");
 
+    // The cluster that packed Ann's bill has charged it, but at another provider than this one's.
+    assertThat(paid()).containsOnlyKeys("bob");
+    assertThat(shop.asked("outcome-unknown")).isNotEmpty();
+    for (var asked : shop.asked("outcome-unknown")) {
+      shop.decide("send", asked, "");
+    }
+
     shop.revoke("bot");
+    for (var asked : shop.asked("maybe-sent")) {
+      shop.decide("send", asked, "");
+    }
     keepAll();
 
     assertThat(shop.rows("items")).containsExactly("(jam,50,96)", "(tea,100,96)");

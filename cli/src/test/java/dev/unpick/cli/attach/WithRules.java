@@ -40,12 +40,14 @@ abstract class WithRules extends OnPostgres {
   }
 
   void openAsItIs(String schema) throws Exception {
-    var catalog =
-        new Catalog()
-            .add(Attached.service("shop", List.of("billing.bill")), 1)
-            .add(Shop.BANK, 1)
-            .add(Billing.service(), 2);
-    shop = new Shop(server.newDatabase(), schema, "test", catalog);
+    shop = new Shop(server.newDatabase(), schema, "test", catalog());
+  }
+
+  static Catalog catalog() {
+    return new Catalog()
+        .add(Attached.service("shop", List.of("billing.bill")), 1)
+        .add(Shop.BANK, 1)
+        .add(Billing.service(), 2);
   }
 
   RuleSet compile(String rules) throws IOException, SQLException {

@@ -55,8 +55,8 @@ final class Rederiver implements Evaluation.Rows {
   }
 
   void run(Transaction transaction, Ruled ruled) {
-    for (RowChange row :
-        ruled.derivations().isEmpty() ? List.<RowChange>of() : transaction.rows()) {
+    boolean hasWork = !ruled.derivations().isEmpty() || !ruled.sends().isEmpty();
+    for (RowChange row : hasWork ? transaction.rows() : List.<RowChange>of()) {
       if (row.op() != RowChange.Op.REFER) {
         written.add(row.row());
       }
@@ -154,11 +154,20 @@ final class Rederiver implements Evaluation.Rows {
   }
 
   private void send(Sending sending, Sending.Row row) {
-    String obstacle = "its values have over %d characters".formatted(Sending.MOST_CHARS);
+    String obstacle = row.lack();
     if (row.values() != null) {
       var right = new HashMap<>(row.values());
+      var name = new RowName(sending.id(), row.key());
+      if (row.derivedEarlier() != null && written.contains(name) && isPresent(name)) {
+        for (Shape.Column column : row.derivedEarlier()) {
+          String held = cells.new RightRow(context, name).slot(column).get();
+          if (!CellChange.isDigest(held)) {
+            right.compute(column.name(), (_, _) -> CellChange.unmarked(held));
+          }
+        }
+      }
       changed
-          .getOrDefault(new RowName(sending.id(), row.key()), Map.of())
+          .getOrDefault(name, Map.of())
           .forEach((column, value) -> right.compute(column, (_, _) -> value.text()));
       obstacle = sending.send((Sending.Calls) context, row.key(), right);
     }

@@ -15,7 +15,11 @@ public record Sending(String table, long id, Target target, List<Row> rows) {
   public static final int MOST_CHARS = 10_000;
 
   /** A handler, and how a row becomes its input. */
-  public record Target(String service, String handler, String keyField, List<Member> members) {}
+  public record Target(String service, String handler, String keyField, List<Member> members) {
+    public boolean sends(String column) {
+      return members.stream().anyMatch(it -> it.column.equals(column));
+    }
+  }
 
   /** A member of the input. */
   public record Member(String name, String column, Type type, boolean required) {}
@@ -30,9 +34,28 @@ public record Sending(String table, long id, Target target, List<Row> rows) {
   /**
    * One row as the transaction left it.
    *
-   * @param values by column, without the nulls. Null if they are too long
+   * @param values by column, without the nulls. Null if they are too long, or were not read
+   * @param derivedEarlier the sent columns with rules, if an earlier part of the transaction
+   *     inserted the row
+   * @param unread true if it stands for all rows that the adapter could not read
    */
-  public record Row(String key, @Nullable Map<String, String> values) {}
+  public record Row(
+      String key,
+      @Nullable Map<String, String> values,
+      @Nullable List<Shape.Column> derivedEarlier,
+      @Nullable Boolean unread) {
+    public static Row unreadIn(long xid) {
+      return new Row("(in unpick.unread, under the xid %d)".formatted(xid), null, null, true);
+    }
+
+    /** Why it has no values. */
+    String lack() {
+      return unread == null
+          ? "its values have over %d characters".formatted(MOST_CHARS)
+          : "the row has a character that Unicode lacks, is too large for the adapter's memory, or"
+              + " has columns that were altered with event triggers off";
+    }
+  }
 
   /** The handlers that an attached database may call, by {@code service.handler}. */
   public record Callees(Map<String, Callee> handlers) {}

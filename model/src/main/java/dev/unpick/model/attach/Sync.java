@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostAfter the journal has lost what followed this entry. It asks for the steps that it had
  *     confirmed since, and its outcomes say which of those stand
  * @param unrecorded with the blocks: some tables that the installation has no right to record
+ * @param history the {@link Synced#history} that its entries and its room are meant for
  */
 public record Sync(
     long journal,
@@ -40,7 +41,8 @@ public record Sync(
     @Nullable List<String> blocks,
     @Nullable Long lostAfter,
     @Nullable String unrecorded,
-    @Nullable Erased erased) {
+    @Nullable Erased erased,
+    @Nullable Long history) {
 
   /** Not 0, at which nobody is revoked: the database may have blocks that a restore has lost. */
   public static final long NO_VERSION = -1;
@@ -69,6 +71,8 @@ public record Sync(
    * @param beganMicros when the transaction began, if that is known
    * @param dropped by the ids of its parents' tables, the slots that they had lost by then
    * @param ruled with no derivation tried yet, and no children
+   * @param again true if another cluster, or a history that is lost, may have sent its rows. For an
+   *     undo, if such a one has ordered it
    */
   public record Entry(
       long number,
@@ -85,7 +89,8 @@ public record Sync(
       @Nullable List<Alias> aliases,
       @Nullable Map<Long, List<Integer>> dropped,
       @Nullable Ruled ruled,
-      @Nullable Sources sources) {}
+      @Nullable Sources sources,
+      @Nullable Boolean again) {}
 
   /**
    * A name by which later entries' parents may mean a row that an entry has written.
@@ -159,7 +164,22 @@ public record Sync(
     return draft.build();
   }
 
+  /** An adapter is about to serve. */
+  public static Sync starting(long journal) {
+    var draft = new Draft(journal, NO_VERSION);
+    draft.anew = true;
+    return draft.build();
+  }
+
   public Sync reaching(Mark mark) {
+    return with(mark, history);
+  }
+
+  public Sync meantFor(long partitionHistory) {
+    return with(reached, partitionHistory);
+  }
+
+  private Sync with(@Nullable Mark mark, @Nullable Long meant) {
     return new Sync(
         journal,
         enforced,
@@ -175,7 +195,8 @@ public record Sync(
         blocks,
         lostAfter,
         unrecorded,
-        erased);
+        erased,
+        meant);
   }
 
   /** It starts with nothing to say. */
@@ -216,7 +237,8 @@ public record Sync(
           blocks,
           lostAfter,
           unrecorded,
-          erased);
+          erased,
+          null);
     }
   }
 }

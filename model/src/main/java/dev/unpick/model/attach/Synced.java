@@ -7,16 +7,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A partition's answer to a {@link Sync}.
  *
+ * @param journal the one that it records, or recorded last. At first 0
  * @param number of the last entry that is recorded, or 0
  * @param micros that entry's time, by which a journal that was restored can be told
  * @param revocations a version of who is revoked
  * @param blocked the principals, unless that version is enforced already
  * @param oldest no repair can reach an entry before this one
  * @param claim tells this cluster from any other that has been shown the same journal
+ * @param history changes whenever the partition has lost some of its history. At first 0
  * @param reached the last {@link Sync#reached}
  * @param erasing no entry after its deletes may be reported until it has gone from here
  */
 public record Synced(
+    long journal,
     long number,
     long micros,
     long revocations,
@@ -24,8 +27,14 @@ public record Synced(
     long oldest,
     List<Step> steps,
     long claim,
+    long history,
     Sync.@Nullable Mark reached,
     @Nullable Erasing erasing) {
+
+  /** The number of the last entry that it has of some journal. */
+  public long numberIn(long other) {
+    return other == journal ? number : 0;
+  }
 
   /**
    * An order to erase. Once all its rows have been named, it has no tables.

@@ -1,5 +1,6 @@
 package dev.unpick.core.attach;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.api.Question;
@@ -26,14 +27,13 @@ public final class Aftermath {
    *
    * @param kept null until the adapter has named the database's blocks
    * @param notes those that are yet to be listed
-   * @param knownThrough the undos up to this entry were on record
    */
-  private record State(
-      long foundAt, @Nullable List<String> kept, List<String> notes, int undos, long knownThrough) {
+  @JsonIgnoreProperties("knownThrough")
+  private record State(long foundAt, @Nullable List<String> kept, List<String> notes, int undos) {
     State with(@Nullable List<String> blocks, List<String> more, int counted) {
       var all = new ArrayList<>(notes);
       all.addAll(more);
-      return new State(foundAt, blocks, all, counted, knownThrough);
+      return new State(foundAt, blocks, all, counted);
     }
   }
 
@@ -49,15 +49,13 @@ public final class Aftermath {
                 Spaces.ATTACHED,
                 Tables.Attached.AFTERMATH,
                 Codec.json(State.class),
-                new State(0, List.of(), List.of(), 0, 0));
+                new State(0, List.of(), List.of(), 0));
   }
 
   /** Comes before anything else is made of a report. */
-  public void hear(Sync sync, Sync.@Nullable Mark reached) {
+  public void hear(Sync sync) {
     if (stored.get().foundAt != parts.loss().foundAt()) {
-      stored.set(
-          new State(
-              parts.loss().foundAt(), null, List.of(), 0, reached == null ? 0 : reached.number()));
+      stored.set(new State(parts.loss().foundAt(), null, List.of(), 0));
     }
     State state = stored.get();
     if (state.kept == null && sync.blocks() != null) {
@@ -87,15 +85,13 @@ public final class Aftermath {
   }
 
   /** Whether it is an undo whose repair may have been lost here. */
-  public boolean isLostUndo(Sync.Entry entry) {
-    return entry.principal().isEmpty()
-        && entry.micros() <= stored.get().foundAt
-        && entry.number() > stored.get().knownThrough;
+  public static boolean isLostUndo(Sync.Entry entry) {
+    return entry.principal().isEmpty() && entry.again() != null;
   }
 
   public void follow(Sync.Entry entry) {
     State state = stored.get();
-    if (!isLostUndo(entry) || entry.part() > 0 || state.undos > MOST_UNDOS) {
+    if (!isLostUndo(entry) || state.foundAt == 0 || entry.part() > 0 || state.undos > MOST_UNDOS) {
       return;
     }
     String tables =
@@ -124,13 +120,7 @@ public final class Aftermath {
               "The database " + parts.service().name() + " " + note);
     }
     if (redo != 0 || !Objects.equals(kept, state.kept)) {
-      stored.set(
-          new State(
-              state.foundAt,
-              kept,
-              redo == 0 ? state.notes : List.of(),
-              state.undos,
-              state.knownThrough));
+      stored.set(new State(state.foundAt, kept, redo == 0 ? state.notes : List.of(), state.undos));
     }
   }
 

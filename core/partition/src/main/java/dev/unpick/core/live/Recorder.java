@@ -2,6 +2,7 @@ package dev.unpick.core.live;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.unpick.core.attach.Aftermath;
 import dev.unpick.core.attach.Baselines;
 import dev.unpick.core.attach.ExpiringTables;
 import dev.unpick.core.attach.HeldQuestions;
@@ -113,12 +114,8 @@ final class Recorder {
 
   /** The same for one entry of a report. An undo is no action, and only leaves its traces. */
   Runner.@Nullable Outcome record(
-      Sync.Entry entry,
-      boolean isLostUndo,
-      Command.Report report,
-      Lookups.Reader reader,
-      long now) {
-    boolean followed = !isLostUndo;
+      Sync.Entry entry, Command.Report report, Lookups.Reader reader, long now) {
+    boolean followed = !Aftermath.isLostUndo(entry);
     if (!entry.principal().isEmpty()) {
       var recording = new Recording(entry, report, reader, now);
       Runner.Outcome outcome = recording.record();
@@ -220,9 +217,7 @@ final class Recorder {
     private boolean hasSlipped(Action action) {
       Revocations revocations = parts.revocations().current();
       return revocations.revokes(parts.service().name(), action)
-          || (repairs.isOpen()
-              && new Caller(entry.principal(), entry.via()).isAmong(revocations::isBlocked)
-              && !isBehind.test(parts.revocations().version()));
+          || (repairs.isOpen() && isBlocked() && !isBehind.test(parts.revocations().version()));
     }
 
     /** If its calls are what fails, the report is refused, and they wait until they can be made. */
@@ -258,9 +253,24 @@ final class Recorder {
               ruled);
       var origin = Origin.Request.reported(entry.principal(), entry.via(), entry.micros() - now);
       Runner.Task task = task(origin, Attached.TRANSACTION, input, cited);
-      // A history that is lost may have made its calls already.
-      boolean again = !ruled.sends().isEmpty() && entry.micros() <= parts.loss().foundAt();
-      return run(again ? task.onceMore() : task, entry.micros(), reader, now);
+      if (!ruled.sends().isEmpty()) {
+        task = entry.again() != null ? task.onceMore() : task;
+        task = mayBeWithdrawn() ? task.belated() : task;
+      }
+      return run(task, entry.micros(), reader, now);
+    }
+
+    /**
+     * Whether its rows may have waited in the database while somebody was revoked. What their calls
+     * send outside then waits for the drafts, as it would if it had waited in the outbox.
+     */
+    private boolean mayBeWithdrawn() {
+      return isBlocked() || report.sync().enforced() != parts.revocations().version();
+    }
+
+    private boolean isBlocked() {
+      return new Caller(entry.principal(), entry.via())
+          .isAmong(parts.revocations().current()::isBlocked);
     }
   }
 

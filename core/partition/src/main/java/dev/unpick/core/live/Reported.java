@@ -167,6 +167,13 @@ public final class Reported {
       parts.post().respond(ticket, state(sync, now));
       return;
     }
+    String outdated = whyOutdated(sync);
+    if (outdated != null) {
+      String why =
+          "%s %s. The adapter has to start again".formatted(parts.service().name(), outdated);
+      parts.post().respond(ticket, Reply.refuse(Problem.CONFLICT, why));
+      return;
+    }
     if (pending != null) {
       answer(pending, null, now);
     }
@@ -182,7 +189,7 @@ public final class Reported {
       }
       was = new Progress(sync.journal(), 0, 0, 0, false, was.claim, null);
     }
-    aftermath.hear(sync, was.reached);
+    aftermath.hear(sync);
     long enforced =
         Math.max(was.enforced, Math.min(sync.enforced(), parts.revocations().version()));
     boolean detached = sync.detach() || (was.detached && !sync.anew());
@@ -221,6 +228,19 @@ public final class Reported {
     }
     pending = new Pending(ticket, report, now);
     proceed(pending, now);
+  }
+
+  /** An adapter learns which entries may be repeats when it starts, and only for one history. */
+  private @Nullable String whyOutdated(Sync sync) {
+    boolean reports = !sync.entries().isEmpty();
+    if ((reports || sync.room() > 0)
+        && requireNonNullElse(sync.history(), 0L) != parts.loss().foundAt()) {
+      return "has lost history";
+    }
+    // `attach remove` has listed these entries' rows as never to be sent.
+    return reports && stored.get().detached && stored.get().journal == sync.journal()
+        ? "has been detached"
+        : null;
   }
 
   public void tick(long now) {
@@ -262,8 +282,7 @@ public final class Reported {
       if (obstacle != null || entry.number() != was.number + 1) {
         break;
       }
-      boolean isLostUndo = aftermath.isLostUndo(entry);
-      obstacle = recorder.record(entry, isLostUndo, request.report, request.reader, now);
+      obstacle = recorder.record(entry, request.report, request.reader, now);
       if (obstacle == null) {
         aftermath.follow(entry);
         stored.set(was.after(entry));
@@ -304,6 +323,7 @@ public final class Reported {
             : confirmed.check(sync, sync.lostAfter(), now);
     return new Reply.Reported(
         new Synced(
+            stored.get().journal,
             stored.get().number,
             stored.get().micros,
             log.version(),
@@ -311,6 +331,7 @@ public final class Reported {
             JournalPlaces.oldest(parts, stored.get().journal, repairs.standing().horizon()),
             taken,
             claim(now),
+            parts.loss().foundAt(),
             stored.get().reached,
             isFeeder ? parts.erased().erasing() : null));
   }

@@ -81,6 +81,12 @@ public final class Runner {
           account);
     }
 
+    Task belated() {
+      return new Task(
+          origin, key, handler, version, input, program, receipts, amended, again, true, payer,
+          account);
+    }
+
     Task chargedTo(long repair) {
       return new Task(
           origin, key, handler, version, input, program, receipts, amended, again, late, repair,

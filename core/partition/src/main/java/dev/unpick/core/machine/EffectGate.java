@@ -136,6 +136,8 @@ final class EffectGate implements Gate {
             : action.clock() <= missedThrough && !areDraftedPast(action, known);
     if (waits && (isLate || earlier == 0)) {
       holdsSome = true;
+      // The coordinator answers each clock value once, and an idle partition's stands still.
+      clock.advance(answeredClock + 1);
       return Outbox.UNHEARD;
     }
     return repairs.holder(action, isLate ? 0 : earlier);

@@ -1,0 +1,6 @@
+-- Who has read the journal last: a cluster's claim, its history, and the last number that it has recorded.
+-- Others may have read the entries up to shared_through, and have ordered the undos in the other range.
+create table unpick.reading (
+  claim bigint, history bigint not null default 0, recorded bigint not null default 0, shared_through bigint not null default 0,
+  undone_after bigint not null default 0, undone_through bigint default 0);
+alter table unpick.reading replica identity full;

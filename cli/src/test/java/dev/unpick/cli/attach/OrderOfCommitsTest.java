@@ -1,0 +1,51 @@
+package dev.unpick.cli.attach;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.lab.attach.ShopSql;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A rule is tried on what had been committed, whatever others had written by then. */
+class OrderOfCommitsTest extends WithRules {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "update items set pence = 120 where sku = 'tea'",
+        "update items set pence = 120 where sku = 'tea'; set constraints all immediate",
+        "set constraints all immediate; update items set pence = 120 where sku = 'tea'",
+        "savepoint s; update items set pence = 1; rollback to s; update items set pence = 120"
+      })
+  void anOrderBehindAnOpenCorrectionMetTheAgentsPrice(String correction) throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    shop.settle();
+    shop.as("clerk", "begin", correction);
+    run(
+        "web",
+        "insert into orders values ('a', 'a');"
+            + "insert into lines select 'a', 0, sku, 2, pence from items where sku = 'tea';"
+            + ShopSql.total("a")
+            + ShopSql.bill("a"));
+    shop.as("clerk", "commit");
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("a", 600L));
+
+    shop.revoke("bot");
+    keepAll();
+    assertThat(total("a")).isEqualTo("200");
+    assertThat(paid()).isEqualTo(Map.of("a", 200L));
+  }
+
+  @Test
+  void aTransactionTakesOneTurn_andMayStillAlterTheTable() throws Exception {
+    open();
+    shop.settle();
+    shop.admin.script("begin; update items set pence = 1; alter table items add note text; commit");
+    assertThat(shop.admin.number("select count(*) from unpick.waiting where statement = 'turn'"))
+        .isOne();
+    assertThat(shop.admin.number("select count(*) from unpick.due_turns")).isZero();
+  }
+}

@@ -1,0 +1,173 @@
+package dev.unpick.cli.attach;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.attach.setup.Installation;
+import dev.unpick.lab.attach.Billing;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.testkit.Group;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A journal that another cluster, or a history that is lost, has read before. */
+class RereadingTest extends WithRules {
+  @BeforeEach
+  void openShop() throws Exception {
+    open();
+  }
+
+  private void takeOver() throws SQLException {
+    shop.close();
+    shop = new Shop(shop, catalog());
+  }
+
+  private List<Group.Point> backUp() throws SQLException {
+    shop.settle();
+    return shop.unpick.cluster().groups().stream().map(Group::point).toList();
+  }
+
+  private void restore(List<Group.Point> backup) {
+    List<Group> groups = shop.unpick.cluster().groups();
+    groups.forEach(group -> group.resumeFrom(backup.get(group.number())));
+    groups.forEach(Group::start);
+    shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
+  }
+
+  private long chargesAskedAbout() {
+    return shop.asked("outcome-unknown").stream().filter(it -> it.id().contains("card")).count();
+  }
+
+  /** As the release that kept no reader left it. */
+  private void upgradeFromFormat4() throws Exception {
+    shop.admin.script("drop table unpick.reading; update unpick.installation set format = 4");
+    Installation.require(shop.admin, "shop").upgrade(shop.own());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTakeOverAsksAboutWhatWasRead_andChargesWhatWasNot(boolean upgraded) throws Exception {
+    orderAndBill("read", "tea");
+    shop.settle();
+    orderAndBill("waiting", "jam");
+    if (upgraded) {
+      upgradeFromFormat4();
+    }
+    takeOver();
+    orderAndBill("later", "jam");
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("waiting", 50L, "later", 50L));
+    assertThat(chargesAskedAbout()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWasPackedAndNotReportedIsChargedUnaskedByTheSameCluster(boolean upgraded)
+      throws Exception {
+    orderAndBill("a", "tea");
+    shop.settle();
+    orderAndBill("b", "jam");
+    shop.requests =
+        _ -> {
+          throw new IllegalStateException("Killed");
+        };
+    assertThatThrownBy(shop::feed).hasMessage("Killed");
+    shop.requests = sync -> sync;
+    if (upgraded) {
+      upgradeFromFormat4();
+    }
+    shop.restartAdapter();
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("a", 100L, "b", 50L));
+  }
+
+  @Test
+  void aTakeOverDoesNotBringAnUndonePriceBack() throws Exception {
+    shop.as("bot", BAD_TEA);
+    shop.revoke("bot");
+    takeOver();
+    orderAndBill("a", "tea");
+    shop.settle();
+    assertThat(total("a")).isEqualTo("100");
+    assertThat(paid()).isEqualTo(Map.of("a", 100L));
+  }
+
+  @Test
+  void norDoesItRefundAgainWhenTheRevocationIsGivenAgain() throws Exception {
+    shop.as("bot", BAD_TEA);
+    orderAndBill("a", "tea");
+    shop.settle();
+    shop.revoke("bot");
+    keepAll();
+    assertThat(paid()).isEqualTo(Map.of("a", 100L));
+
+    takeOver();
+    for (var asked : shop.asked("outcome-unknown")) {
+      shop.decide("happened", asked, "");
+    }
+    shop.revoke("bot");
+    for (var asked : shop.asked("wrong-row")) {
+      shop.decide("keep", asked, "");
+    }
+    shop.unpick.settle();
+    assertThat(paid()).isEmpty();
+    assertThat(total("a")).isEqualTo("100");
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, -15})
+  void theDatabasesClockDoesNotSayWhatARestoreRepeats(int minutesAhead) throws Exception {
+    List<Group.Point> backup = backUp();
+    orderAndBill("before", "jam");
+    shop.redate("at + ? * interval '1 minute'", minutesAhead);
+    shop.settle();
+    restore(backup);
+    shop.restartAdapter();
+    orderAndBill("after", "jam");
+    shop.redate("at + ? * interval '1 minute'", minutesAhead);
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("before", 50L, "after", 50L));
+    assertThat(chargesAskedAbout()).isOne();
+  }
+
+  @Test
+  void anAdapterThatOutlivesARestoreReportsNothingUntilItHasStartedAgain() throws Exception {
+    List<Group.Point> backup = backUp();
+    orderAndBill("a", "jam");
+    // The partition records the bill, and the adapter never hears so.
+    shop.network =
+        state -> {
+          throw new IllegalStateException("Cut off");
+        };
+    shop.unpick.cluster().timeline().runFor(Duration.ofMinutes(1));
+    assertThatThrownBy(shop::feed).hasMessage("Cut off");
+    shop.network = state -> state;
+    shop.unpick.settle();
+    assertThat(paid()).isEqualTo(Map.of("a", 50L));
+    restore(backup);
+
+    assertThatThrownBy(shop::feed).hasMessageContaining("has lost history");
+    shop.restartAdapter();
+    shop.settle();
+    assertThat(shop.unpick.get(Billing.TOTAL, "a/a")).isEqualTo(50);
+    assertThat(paid()).isEqualTo(Map.of("a", 50L));
+  }
+
+  @Test
+  void nothingIsRecordedAfterADetachmentUntilAnAdapterStarts() throws Exception {
+    shop.settle();
+    orderAndBill("a", "jam");
+    shop.sync(Sync.detaching());
+    assertThatThrownBy(shop::feed).hasMessageContaining("has been detached");
+    shop.restartAdapter();
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("a", 50L));
+  }
+}
