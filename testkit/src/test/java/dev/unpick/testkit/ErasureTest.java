@@ -321,10 +321,13 @@ class ErasureTest {
 
     cluster.partitions().forEach(it -> it.stop(0));
     partition.resumeFrom(before);
-    cluster.coordinator().resumeFrom(unordered);
-    cluster.coordinator().start();
     if (anotherComesFirst) {
+      cluster.coordinator().goBackTo(unordered); // Only an unannounced loss lets an order in.
+      cluster.coordinator().start();
       unpick.startErasing(EVERYWHERE, "b");
+    } else {
+      cluster.coordinator().resumeFrom(unordered);
+      cluster.coordinator().start();
     }
     cluster.partitions().forEach(Group::start);
     unpick.advance(Duration.ofSeconds(10));

@@ -187,7 +187,10 @@ final class LostEndsTest {
       unpick.cluster().timeline().runUntil(() -> isDone(unpick, repair), Duration.ofSeconds(9));
     }
     unpick.cluster().partitions().forEach(partition -> partition.stop(0));
-    loseWhen(unpick, () -> true, point);
+    unpick.cluster().network().dropAll();
+    shop.coordinator.goBackTo(point); // Unannounced, so it holds no roll call.
+    shop.coordinator.start();
+    unpick.advance(Duration.ofSeconds(5));
     RepairView namesake = startPlanning("other");
     assertThat(namesake.id()).isEqualTo(repair.id());
 

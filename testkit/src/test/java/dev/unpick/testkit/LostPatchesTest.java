@@ -99,7 +99,10 @@ final class LostPatchesTest {
     test.deploy(depot.handler(times(3)).build());
     test.advance(Duration.ofSeconds(1));
     cluster.partitions().forEach(partition -> partition.stop(0));
-    lose(point);
+    cluster.network().dropAll();
+    cluster.coordinator().goBackTo(point); // Unannounced, so it holds no roll call.
+    cluster.coordinator().start();
+    test.advance(Duration.ofSeconds(5));
     var ruling = patchesIn(1).getFirst().patch();
     var next =
         new Ruling.Patch(

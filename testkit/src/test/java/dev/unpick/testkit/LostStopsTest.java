@@ -190,7 +190,8 @@ final class LostStopsTest {
     unpick.apply(plan);
     var cancel = List.of(Ruling.Verdict.cancel(sale));
 
-    resumeUnheardFrom(point);
+    unpick.cluster().partitions().forEach(partition -> partition.stop(0));
+    resumeFrom(point);
     assertThatExceptionOfType(RefusedException.class)
         .isThrownBy(() -> unpick.order(new Control.Decide(unpick.author(), plan.id(), cancel)))
         .withMessageContaining("resume");
@@ -263,9 +264,12 @@ final class LostStopsTest {
     unpick.advance(Duration.ofSeconds(2));
   }
 
+  /** Nobody announces the loss, so the coordinator takes orders before it has heard anybody. */
   private void resumeUnheardFrom(Group.Point point) {
     unpick.cluster().partitions().forEach(partition -> partition.stop(0));
-    resumeFrom(point);
+    shop.coordinator.goBackTo(point);
+    shop.coordinator.start();
+    unpick.advance(Duration.ofSeconds(2));
   }
 
   private void assertIs(RepairView repair, RepairView.State state, String items) {

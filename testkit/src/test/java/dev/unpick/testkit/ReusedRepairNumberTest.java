@@ -8,9 +8,7 @@ import dev.unpick.model.store.Spaces;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/**
- * A resumed coordinator may give a lost repair's number to another, before it hears of the loss.
- */
+/** A coordinator whose loss nobody has announced may give a lost repair's number to another. */
 final class ReusedRepairNumberTest {
   private final Purchases shop = new Purchases();
   private final TestCluster unpick = shop.unpick;
@@ -35,7 +33,7 @@ final class ReusedRepairNumberTest {
                     .anyMatch(put -> put.space() == Spaces.OUTBOX),
             Duration.ofSeconds(5));
     Network.Hold silence = cluster.network().hold((from, to) -> from == 0 || to == 0);
-    cluster.coordinator().resumeFrom(point);
+    cluster.coordinator().goBackTo(point);
     cluster.timeline().runFor(Duration.ofSeconds(4));
     cluster.coordinator().start();
     RepairView other = unpick.startRevoking("idler");

@@ -7,7 +7,13 @@ public sealed interface AuditCommand extends Command {
   /** Adds an entry, unless the author's key has added the same one. Answered with that entry. */
   record Note(Control.Author author, String action, String detail) implements AuditCommand {}
 
-  /** The same, for an entry that its repair lists too. */
+  /**
+   * A {@link Command.Vouch} for an order about replicas or nodes. A coordinator that may have lost
+   * a revocation gives no word.
+   */
+  record Admit(Caller caller) implements AuditCommand {}
+
+  /** Like a {@link Note}, for an entry that its repair lists too. */
   record NoteVerification(Control.Author author, long repair, String detail)
       implements AuditCommand {}
 

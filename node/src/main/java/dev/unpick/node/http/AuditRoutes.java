@@ -91,7 +91,7 @@ final class AuditRoutes {
   /** Returns whether the coordinator answered. Every replica knows who is revoked, too. */
   private boolean requireUnrevoked(Exchange exchange) {
     var question = new Command.Vouch(exchange.identity().caller());
-    if (vouches(ask(Catalog.COORDINATOR, question).join())) {
+    if (vouches(ask(Catalog.COORDINATOR, new AuditCommand.Admit(question.caller())).join())) {
       return true;
     }
     CompletableFuture<Boolean> revoked = groups.isKnownAsRevoked(question.caller());

@@ -49,6 +49,7 @@ final class AuditTrail {
     return new Reply.Audit(
         switch (command) {
           case AuditCommand.Note note -> List.of(add(note, now));
+          case AuditCommand.Admit _ -> throw new IllegalArgumentException("It is no entry");
           case AuditCommand.NoteVerification note -> List.of(addVerification(note, now));
           case AuditCommand.NameAccount naming ->
               List.of(new AccountNames(this, numbersByOrder).name(naming, now));

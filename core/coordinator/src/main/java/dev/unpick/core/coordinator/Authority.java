@@ -1,8 +1,10 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * On whose authority an order was given, and when.
@@ -15,6 +17,13 @@ record Authority(List<String> names, long atMicros, long lastRepair) {
     List<String> names = withDelegators(order.principal());
     names.addAll(via);
     return new Authority(names, order.atMicros(), lastRepair);
+  }
+
+  /** All whose revocation would refuse an order. */
+  static List<String> namesOf(Control.Author author) {
+    List<String> names = withDelegators(author.principal());
+    names.addAll(Objects.requireNonNullElse(author.via(), List.of()));
+    return names;
   }
 
   static List<String> withDelegators(String principal) {

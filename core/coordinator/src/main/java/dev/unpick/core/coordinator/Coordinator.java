@@ -20,6 +20,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.TopologyStore;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.AuditCommand;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.ErasureCommand;
@@ -87,6 +88,9 @@ public final class Coordinator implements Machine {
   private final LastRestore lastRestore;
   private final Erasures erasures;
   private final ErasureOrders erasureOrders;
+  private final EffectOrders effectOrders;
+  private final RollCall rollCall;
+  private final EarlyBlocks earlyBlocks;
 
   /** By epoch. */
   private final Map<Long, RepairProgress> courses = new TreeMap<>();
@@ -116,8 +120,12 @@ public final class Coordinator implements Machine {
     standing = new StandingOrders(staging, trail);
     readSets = new ReadSets(staging);
     lastRestore = new LastRestore(staging);
-    webhooks = new WebhookStore(staging, repairStore, trail);
     reports = new Reports(staging, catalog);
+    rollCall = new RollCall(staging, repairStore, reports);
+    earlyBlocks = new EarlyBlocks(staging, repairStore);
+    var answers = new FirstAnswers(staging, repairStore, rollCall);
+    webhooks = new WebhookStore(staging, repairStore, trail, answers);
+    effectOrders = new EffectOrders(answers, endorsements, standing, trail);
     nodes = new Nodes(reports);
     accounts = new Accounts(repairStore, reports, second);
     moments = new OrderPositions(staging, reports, now);
@@ -133,6 +141,8 @@ public final class Coordinator implements Machine {
         new Orders(
             staging,
             repairStore,
+            answers,
+            earlyBlocks,
             reversals,
             second,
             standing,
@@ -140,18 +150,21 @@ public final class Coordinator implements Machine {
             catalog,
             repair -> views.view(repair, List.of(), steppedAt));
     erasures = new Erasures(staging);
-    erasureOrders = new ErasureOrders(staging, catalog, erasures, orders, endorsements, standing);
+    erasureOrders = new ErasureOrders(staging, catalog, erasures, answers, endorsements, standing);
     maintenance = new Maintenance(staging, repairStore, reports, post, topology::safeguards, now);
     reportValidator =
         new ReportValidator(
-            staging, lastRestore, erasures, repairStore, redos, reports, catalog, post, term, now);
+            staging, lastRestore, erasures, repairStore, redos, reports, rollCall, post, term, now);
     repairStore.open().stream()
         .filter(plan -> plan.kind == Repair.Kind.PROBE)
         .forEach(repairStore::discard);
     redos.redraftEarlier(staging, now);
     RestoredOrders.takeOver(lastRestore, repairStore, now);
     new RunningRelease(staging).note(catalog.fingerprint());
-    directiveSender = new DirectiveSender(post, reports, reportValidator);
+    directiveSender = new DirectiveSender(post, reports, reportValidator, rollCall);
+    if (lastRestore.wasUneven() && lastRestore.holdsEffects()) {
+      rollCall.openFor(lastRestore.lineage());
+    }
     schedule();
   }
 
@@ -175,20 +188,20 @@ public final class Coordinator implements Machine {
             case WebhookCommand webhook -> webhooks.submit(webhook, now);
             case ErasureCommand erasure ->
                 erasureOrders.submit(erasure, topology.safeguards(), maintenance.expiry, now);
+            case RestoreCommand.ReleaseRestore _ when rollCall.isOpen() ->
+                throw rollCall.notYet("Until then outside effects stay held");
             case RestoreCommand restore ->
                 lastRestore.submit(
                     restore,
                     repairStore.revocations().current(),
                     repairStore.openRevocations(),
                     RestoredOrders.unrecorded(repairStore));
-            case Command.Endorse order -> {
-              orders.requireUnrefused(order.author());
-              yield endorsements.submit(order, now);
-            }
-            case AuditCommand.Note note -> {
-              orders.requireUnrefused(note.author());
-              yield standing.record(note, now);
-            }
+            case Command.Endorse order -> effectOrders.endorse(order, now);
+            case AuditCommand.Note note -> effectOrders.record(note, now);
+            case AuditCommand.Admit _ when rollCall.isOpen() ->
+                throw rollCall.notYet("Until then it cannot say who is revoked");
+            case AuditCommand.Admit(Caller caller) ->
+                new Command.Vouch(caller).answer(repairStore.revocations().current()::isBlocked);
             case AuditCommand audit -> trail.submit(audit, now);
             case Command.SaveTopology save ->
                 topology.save(save.topology(), save.basedOn(), this::isAtRest);
@@ -337,6 +350,23 @@ public final class Coordinator implements Machine {
   private void step(long now) {
     steppedAt = now;
     news = false;
+    RollCall.Findings findings = rollCall.close();
+    if (findings != null) {
+      new AfterRollCall(repairStore, redos, earlyBlocks, orders).run(findings, now);
+      endorsements.dropRevoked();
+      // What a report sets off has waited, and an unchanged one would not be sent again.
+      reports.partitions().forEach(partition -> post.send(partition, new Frame.Ping()));
+    }
+    if (!rollCall.isOpen()) {
+      advanceRepairs(now);
+    } else if (rollCall.hasHeardAny()) {
+      earlyBlocks.enforce(now);
+    }
+    schedule();
+    direct(now);
+  }
+
+  private void advanceRepairs(long now) {
     reportValidator.heedLosses(now);
     repairStore.moves().listSome(now);
     schedule();
@@ -360,7 +390,9 @@ public final class Coordinator implements Machine {
     maintenance.run(now);
     erasures.tidy(repairStore, reports, now);
     overtakers.run(now);
-    schedule();
+  }
+
+  private void direct(long now) {
     reports.save(now);
     moments.tick(now);
     reports.enlist();
@@ -458,6 +490,11 @@ public final class Coordinator implements Machine {
   }
 
   private void schedule() {
+    if (rollCall.isOpen()) {
+      courses.clear();
+      cascades.clear();
+      return;
+    }
     new Relapses(repairStore).dropOutdatedDrafts();
     overtakers.dropOrphans();
     scheduler.run();

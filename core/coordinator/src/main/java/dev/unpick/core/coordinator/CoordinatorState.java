@@ -1,6 +1,7 @@
 package dev.unpick.core.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Epochs;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The coordinator's stored state, apart from the repairs themselves. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+@JsonIgnoreProperties("unconfirmedThrough") // Release 0.7.0 stored it.
 final class CoordinatorState {
   long lastRepair;
   long lastApproval;
@@ -40,9 +42,6 @@ final class CoordinatorState {
 
   /** That of the last resume which is among the {@link #losses}. */
   long lineage;
-
-  /** The last repair that this resume has kept, until every partition has reported. Then 0. */
-  long unconfirmedThrough;
 
   /** It rises whenever any group turns out to have lost some of its history. */
   long losses;

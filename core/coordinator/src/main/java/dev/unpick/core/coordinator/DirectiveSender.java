@@ -46,6 +46,7 @@ final class DirectiveSender {
   private final Outputs post;
   private final Reports reports;
   private final ReportValidator reportValidator;
+  private final RollCall rollCall;
   private final Map<Integer, Last> sent = new HashMap<>();
   private final Set<Integer> asking = new HashSet<>();
   private long count;
@@ -77,7 +78,9 @@ final class DirectiveSender {
     }
   }
 
-  DirectiveSender(Outputs post, Reports reports, ReportValidator reportValidator) {
+  DirectiveSender(
+      Outputs post, Reports reports, ReportValidator reportValidator, RollCall rollCall) {
+    this.rollCall = rollCall;
     this.reportValidator = reportValidator;
     this.post = post;
     this.reports = reports;
@@ -197,13 +200,14 @@ final class DirectiveSender {
         repair.unfinishedIn.forEach(partition -> unfinished.put(partition, repair.epoch()));
       }
       List<Object> drives = courses.stream().map(RepairProgress::newsForAll).toList();
-      news = List.of(standing, withheld, awaitingResults, deployment, drives);
+      news = List.of(standing, withheld, awaitingResults, deployment, drives, rollCall.isOpen());
     }
 
     Directive directive(int partition, @Nullable Report report, Version version) {
       return new Directive(
           version,
-          report == null ? 0 : report.version().tenure(),
+          // From a directive for no leader, a partition takes only the revocation log.
+          report == null || rollCall.isOpen() ? 0 : report.version().tenure(),
           report == null ? 0 : report.clock(),
           deployment,
           standing,

@@ -36,26 +36,26 @@ final class ErasureOrders {
 
   private final Catalog catalog;
   private final Erasures erasures;
-  private final Orders orders;
+  private final FirstAnswers answers;
   private final Endorsements endorsements;
   private final StandingOrders standing;
 
-  /** Ids, by the hash of an author and its idempotency key. */
-  private final StateTable<Long, Long> known;
+  /** The ids of release 0.7.0's orders, by the hash of an author and its idempotency key. */
+  private final StateTable<Long, Long> earlier;
 
   ErasureOrders(
       Staging staging,
       Catalog catalog,
       Erasures erasures,
-      Orders orders,
+      FirstAnswers answers,
       Endorsements endorsements,
       StandingOrders standing) {
     this.catalog = catalog;
     this.erasures = erasures;
-    this.orders = orders;
+    this.answers = answers;
     this.endorsements = endorsements;
     this.standing = standing;
-    known =
+    earlier =
         staging.table(
             Spaces.CONTROL,
             Tables.Control.ERASURE_BY_KEY,
@@ -89,11 +89,18 @@ final class ErasureOrders {
     List<String> places = command.places().stream().distinct().sorted().toList();
     List<String> keys = command.keys().stream().distinct().sorted().toList();
     long key = Hashes.of(Hashes.of(0, author.principal()), author.idempotencyKey());
-    Long first = author.idempotencyKey().isEmpty() ? null : known.get(key);
-    if (first != null) {
-      return repeated(erasures.order(first), places, keys);
+    Long id = author.idempotencyKey().isEmpty() ? null : earlier.get(key);
+    if (id == null) {
+      // A hash of the keys would outlast them.
+      List<Object> content = List.of(places, keys.size());
+      id = answers.once("erase ", author, content, () -> add(command, places, keys, now).id());
     }
-    orders.requireValid(author);
+    return requireSame(erasures.order(id), places, keys);
+  }
+
+  private Order add(
+      ErasureCommand.Erase command, List<String> places, List<String> keys, long now) {
+    Control.Author author = command.author();
     long stamp = Math.max(now, erasures.lastStamp() + 1);
     Map<Integer, Part> parts = divide(stamp, command.backupMicros(), places, keys);
     long subject = Hashes.of(0, Json.write(List.of(places, keys)));
@@ -111,7 +118,6 @@ final class ErasureOrders {
                 command.backupMicros(),
                 null),
             parts);
-    known.put(key, order.id());
     var _ = standing.record(noteOf(author, order), now);
     return order;
   }
@@ -127,7 +133,7 @@ final class ErasureOrders {
     return new AuditCommand.Note(author, "erase", detail);
   }
 
-  private Order repeated(Order first, List<String> places, List<String> keys) {
+  private Order requireSame(Order first, List<String> places, List<String> keys) {
     Map<Integer, Part> parts = erasures.partsOf(first);
     require(
         first.places().equals(places)

@@ -63,7 +63,7 @@ record Guidance(
   }
 
   private boolean isStopOrdered() {
-    return repair.hasUnansweredStop() && RepairOrders.wouldStop(repair);
+    return repair.hasUnansweredStop() && RepairOrders.wouldStop(repairStore, repair);
   }
 
   private List<NextSteps.Verb> orders() {
@@ -73,7 +73,7 @@ record Guidance(
     }
     if (repair.phase() == Phase.PLAN) {
       verbs.add(NextSteps.Verb.DISCARD);
-    } else if (RepairOrders.wouldStop(repair)) {
+    } else if (RepairOrders.wouldStop(repairStore, repair)) {
       verbs.add(NextSteps.Verb.STOP);
     }
     if (repair.phase() == Phase.DONE

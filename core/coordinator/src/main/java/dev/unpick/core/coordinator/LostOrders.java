@@ -30,6 +30,7 @@ final class LostOrders {
           "");
 
   private final RepairStore repairStore;
+  private final long lastKeptRepair;
   private final Report report;
   private final Lineage.Footing footing;
   private final LostRevocations.Reading log;
@@ -37,17 +38,20 @@ final class LostOrders {
   private final List<Long> noted = new ArrayList<>();
   private final List<RevocationLog.Discard> discards = new ArrayList<>();
   private boolean recorded;
+  private long judgedThrough;
 
   /** Withheld here, and approved or taken back in the lost history. */
   private final Set<Repair> letGo = new LinkedHashSet<>();
 
   LostOrders(
       RepairStore repairStore,
+      long lastKeptRepair,
       Report report,
       Lineage.Footing footing,
       LostRevocations.Reading log,
       long now) {
     this.repairStore = repairStore;
+    this.lastKeptRepair = lastKeptRepair;
     this.report = report;
     this.footing = footing;
     this.log = log;
@@ -354,21 +358,28 @@ final class LostOrders {
     }
   }
 
+  /** Any partition of a roll call may be the one that saw a lost repair end. */
   private void recordUpTo(long lastRepair) {
     while (repairStore.coordinatorState().lastRepair < lastRepair) {
-      Repair repair = repairStore.standIn(AUTHOR, now);
-      boolean withheld = report.withheld().contains(repair.id);
-      if (withheld
-          || (repair.id <= footing.obeyed().mark()
-              && !footing.standing().openRepairs().contains(repair.id)
-              && discards.stream().noneMatch(it -> it.repair() == repair.id))) {
-        repairStore.endUnseen(repair, now);
-      }
-      if (withheld) {
-        repairStore.move(repair, Phase.WITHHELD);
-      }
       recorded = true;
-      noted.add(repair.id);
+      noted.add(repairStore.standIn(AUTHOR, now).id);
+    }
+    for (long id = Math.max(lastKeptRepair, judgedThrough) + 1; id <= lastRepair; id++) {
+      judge(repairStore.findOrThrow(id));
+      judgedThrough = id;
+    }
+  }
+
+  private void judge(Repair standIn) {
+    boolean withheld = report.withheld().contains(standIn.id);
+    if (withheld
+        || (standIn.id <= footing.obeyed().mark()
+            && !footing.standing().openRepairs().contains(standIn.id)
+            && discards.stream().noneMatch(it -> it.repair() == standIn.id))) {
+      notePublished(repairStore, standIn, now);
+    }
+    if (withheld && standIn.phase() == Phase.DONE) {
+      repairStore.move(standIn, Phase.WITHHELD);
     }
   }
 }

@@ -137,11 +137,12 @@ final class LostRevocations {
           merged.put(step.change.hash(), 0L);
           for (PrincipalState lost : step.change.states()) {
             String name = lost.principal();
-            PrincipalState own = states.getOrDefault(name, log.current().of(name));
+            PrincipalState own =
+                states.getOrDefault(name, log.current().of(name)).withoutEarlyBlock();
             if (!knows(step.change.lineage())) {
               beforeOtherSide.putIfAbsent(name, own);
             }
-            PrincipalState before = step.before.of(name);
+            PrincipalState before = step.before.of(name).withoutEarlyBlock();
             if (before.pending() != null && lost.inForce().equals(before.pending().inForce())) {
               finished.add(requireNonNull(Cut.of(before)));
             }

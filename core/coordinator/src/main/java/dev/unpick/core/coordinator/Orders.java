@@ -1,31 +1,19 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.state.Staging;
-import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Hashes;
-import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.model.store.Spaces;
-import dev.unpick.model.store.Tables;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/**
- * Takes operators' commands. Each takes effect once or is refused for good, however often it is
- * sent.
- */
+/** Takes the orders that make or change repairs. */
 final class Orders {
   static final int MAX_RULINGS = 200_000;
-  private static final int REASON_CHARS = 2000;
 
   private final RepairStore repairStore;
   private final SecondApproval second;
@@ -34,15 +22,14 @@ final class Orders {
   private final RepairOrders courses;
   private final VerdictOrders verdicts;
 
-  /** Repairs by the idempotency key or the content of the command that made them. */
-  private final StateTable<String, Long> known;
-
-  /** Why orders were refused as conflicts. A copy of one may still wait in a paused node. */
-  private final StateTable<String, String> conflicts;
+  private final FirstAnswers answers;
+  private final EarlyBlocks earlyBlocks;
 
   Orders(
       Staging staging,
       RepairStore repairStore,
+      FirstAnswers answers,
+      EarlyBlocks earlyBlocks,
       Reversals reversals,
       SecondApproval second,
       StandingOrders standing,
@@ -52,20 +39,10 @@ final class Orders {
     this.repairStore = repairStore;
     this.second = second;
     this.standing = standing;
-    known =
-        staging.table(
-            Spaces.CONTROL,
-            Tables.Control.ORDER_KEYS,
-            key -> new Encoder().text(key).toBytes(),
-            Codec.NUMBER);
-    conflicts =
-        staging.table(
-            Spaces.CONTROL,
-            Tables.Control.REFUSED_ORDERS,
-            key -> new Encoder().text(key).toBytes(),
-            Codec.json(String.class));
+    this.answers = answers;
+    this.earlyBlocks = earlyBlocks;
     courses = new RepairOrders(repairStore, reversals, second, views);
-    principals = new PrincipalOrders(repairStore, moments, courses, catalog, known);
+    principals = new PrincipalOrders(repairStore, moments, courses, catalog, answers.results());
     verdicts = new VerdictOrders(staging, repairStore, catalog);
   }
 
@@ -82,7 +59,14 @@ final class Orders {
 
   private Repair carryOut(Control order, long now) {
     return switch (order) {
-      case Control.Revoke c -> once(c.asGiven(), c.author(), () -> principals.revoke(c, now));
+      case Control.Revoke c ->
+          repairStore.findOrThrow(
+              answers.once(
+                  FirstAnswers.ABOUT_REPAIRS,
+                  c.author(),
+                  c.asGiven(),
+                  () -> blockEarly(c),
+                  () -> principals.revoke(c, now).id));
       case Control.Reinstate c -> once(c, c.author(), () -> principals.reinstate(c, now));
       case Control.Unblock c -> once(c, c.author(), () -> principals.unblock(c, now));
       case Control.Apply c -> once(c, c.author(), () -> courses.apply(c, now));
@@ -91,7 +75,9 @@ final class Orders {
       case Control.Reopen c -> once(c, c.author(), () -> courses.reopen(c, now));
       case Control.CloseQuestion c ->
           once(c, c.author(), () -> repairStore.questions().close(c, second, now));
-      case Control.Decide c -> once(c, c.author(), () -> verdicts.decide(c, now));
+      case Control.Decide c when c.verdicts().isEmpty() ->
+          earlierOrRefuse(c.author(), "", () -> verdicts.decide(c, now));
+      case Control.Decide c -> decide(c, now);
       case Control.Amend c -> once(c.asGiven(), c.author(), () -> verdicts.amend(c, now));
       case Control.Patch c ->
           once(
@@ -105,9 +91,9 @@ final class Orders {
                 return repairStore.create(List.of(c.patch()), "patch", c.author(), now);
               });
       case Control.Refuse c ->
-          once(
-              c,
+          earlierOrRefuse(
               c.author(),
+              ": " + c.why(),
               () -> {
                 throw new Refusal(Problem.CONFLICT, c.why());
               });
@@ -121,97 +107,38 @@ final class Orders {
     verdicts.add(plan, round, plan.cascading.order());
   }
 
-  /** Runs a command, unless its author's key has been used for it before. */
   private Repair once(Control command, Control.Author author, Supplier<Repair> effect) {
-    requireReason(author);
-    if (author.idempotencyKey().isEmpty()) {
-      requireUnrevoked(author);
-      return effect.get();
-    }
-    String key = keyOf(author);
-    String keyAndContent = key + Hashes.of(0, Json.write(command));
-    // A node expands a group into verdicts, and a retry's expansion differs. With none, it asks.
-    boolean asks =
-        command instanceof Control.Refuse
-            || (command instanceof Control.Decide decide && decide.verdicts().isEmpty());
-    Long first = known.get(asks ? key : keyAndContent);
-    if (first != null) {
-      return repairStore.findOrThrow(first);
-    }
-    requireUnrevoked(author);
-    require(
-        known.get(key) == null,
-        Problem.KEY_REUSED,
-        "This idempotency key was used for a different command");
-    if (asks) {
-      // Its node now refuses it.
-      if (conflicts.get(key) == null) {
-        conflicts.put(
-            key,
-            "This order was refused" + (command instanceof Control.Refuse c ? ": " + c.why() : ""));
-      }
-      return effect.get();
-    }
-    requireUnrefused(author);
-    Repair repair = unlessRefused(command instanceof Control.Decide ? key : keyAndContent, effect);
-    known.put(key, repair.id);
-    known.put(keyAndContent, repair.id);
-    return repair;
+    return repairStore.findOrThrow(
+        answers.once(FirstAnswers.ABOUT_REPAIRS, author, command, () -> effect.get().id));
   }
 
-  /** For a new order that is about no repair. */
-  void requireValid(Control.Author author) {
-    requireReason(author);
-    requireUnrevoked(author);
-  }
-
-  private static void requireReason(Control.Author author) {
-    require(
-        !author.reason().isBlank() && author.reason().length() <= REASON_CHARS,
-        Problem.BAD_REQUEST,
-        "Give a reason of 1 to " + REASON_CHARS + " characters");
-  }
-
-  /** Clients take a conflict as the last word on all their attempts. */
-  private Repair unlessRefused(String order, Supplier<Repair> effect) {
-    requireUnrefused(order);
+  /** A node expands a group into verdicts. A retry's differ, so a refusal holds for the key. */
+  private Repair decide(Control.Decide order, long now) {
     try {
-      return effect.get();
+      return once(order, order.author(), () -> verdicts.decide(order, now));
     } catch (Refusal e) {
-      if (e.problem() == Problem.CONFLICT) {
-        conflicts.put(order, e.getMessage());
-      }
+      answers.refuseKey(order.author(), e);
       throw e;
     }
   }
 
-  /** For an order that is only put on record here, before its node carries it out. */
-  void requireUnrefused(Control.Author author) {
-    requireUnrefused(keyOf(author));
-  }
-
-  private void requireUnrefused(String order) {
-    String conflict = conflicts.get(order);
-    require(
-        conflict == null,
-        Problem.CONFLICT,
-        conflict + ". That was this idempotency key's answer, so use another to try again");
-  }
-
-  private static String keyOf(Control.Author author) {
-    return "key " + Json.write(List.of(author.principal(), author.idempotencyKey()));
-  }
-
-  /** Otherwise a revoked operator could discard its own repair, or reinstate itself. */
-  private void requireUnrevoked(Control.Author author) {
-    List<String> names = Authority.withDelegators(author.principal());
-    names.addAll(Objects.requireNonNullElse(author.via(), List.of()));
-    for (String name : names) {
-      require(
-          !repairStore.stateOf(name).isBlocked(),
-          Problem.REVOKED,
-          name + " is revoked. Another operator must give this order");
+  /** A node is about to refuse an order, unless another try of it has made a repair. */
+  private Repair earlierOrRefuse(Control.Author author, String why, Supplier<Repair> refusal) {
+    Long first = answers.repairOf(author);
+    if (first != null) {
+      return repairStore.findOrThrow(first);
     }
+    answers.admit(author, FirstAnswers.WAIT);
+    answers.refuseKey(author, new Refusal(Problem.CONFLICT, "This order was refused" + why));
+    return refusal.get();
+  }
+
+  private String blockEarly(Control.Revoke order) {
+    answers.requireUnrevoked(order.author());
+    principals.check(order);
+    earlyBlocks.add(order);
+    return "The revocation is saved, and each partition that reports refuses its agents. Its repair"
+        + " begins when all have";
   }
 
   static void require(boolean condition, Problem problem, String detail) {

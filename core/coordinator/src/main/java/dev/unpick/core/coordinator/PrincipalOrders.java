@@ -48,7 +48,7 @@ final class PrincipalOrders {
     this.known = known;
   }
 
-  Repair revoke(Control.Revoke command, long now) {
+  void check(Control.Revoke command) {
     requireSome(command.revocations());
     for (Ruling.Revoke revocation : command.revocations()) {
       require(
@@ -63,6 +63,10 @@ final class PrincipalOrders {
         check(revocation.only());
       }
     }
+  }
+
+  Repair revoke(Control.Revoke command, long now) {
+    check(command);
     String content = "revoke " + Hashes.of(0, Json.write(command.revocations()));
     Repair repair = twin(content);
     if (repair == null || !standsWhole(repair)) {
@@ -85,7 +89,9 @@ final class PrincipalOrders {
     if (!state.isBlocked()) {
       return revocation.orderedAt(ordered, moment);
     }
-    return revocation.orderedAt(Math.min(state.blockedMicros(), ordered), blockedAt(state));
+    return revocation.orderedAt(
+        Math.min(state.blockedMicros(), ordered),
+        state.isBlockedEarly() ? moment : blockedAt(state));
   }
 
   /** The moment of the first order since a principal was last unblocked. */

@@ -5,6 +5,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
@@ -18,7 +19,16 @@ final class Reinstated {
 
   private final StateTable<String, Ended[]> ended;
 
+  /** The reinstatements whose principals a lost history had changed, with when that was found. */
+  private final StateTable<Long, Long> lost;
+
   Reinstated(Staging staging) {
+    lost =
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.LOST_REINSTATEMENTS,
+            id -> Keys.of(id.longValue()),
+            Codec.NUMBER);
     ended =
         staging.table(
             Spaces.CONTROL,
@@ -36,6 +46,15 @@ final class Reinstated {
     if (!all.equals(of(principal))) {
       ended.put(principal, all.isEmpty() ? null : all.toArray(Ended[]::new));
     }
+  }
+
+  /** What is kept here may not be what a reinstatement has ended, or its agents may have worked. */
+  void loseTrackOf(Repair reinstatement, long now) {
+    lost.put(reinstatement.id, now);
+  }
+
+  boolean hasLostTrackOf(Repair repair) {
+    return lost.get(repair.id) != null;
   }
 
   /** A reinstatement can no longer be stopped. */

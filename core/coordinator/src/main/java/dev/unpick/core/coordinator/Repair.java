@@ -254,6 +254,11 @@ final class Repair {
     };
   }
 
+  /** In this history, or in a lost one. */
+  boolean mayHavePublishedAnywhere() {
+    return phase.mayHavePublished() || endedBefore || hold == Hold.UNCOUNTED;
+  }
+
   /** Whether it has ended with news that every partition must have before it is shown as done. */
   boolean isUnconfirmed() {
     return unblockVersion != 0;

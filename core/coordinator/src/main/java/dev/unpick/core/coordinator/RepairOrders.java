@@ -303,7 +303,7 @@ final class RepairOrders {
     if (repair.phase() == Phase.DISCARDED || repair.phase().isStopped()) {
       return repair;
     }
-    String refusal = whyNotStop(repair);
+    String refusal = whyNotStop(repairStore, repair);
     if (refusal != null) {
       throw new Refusal(Problem.CONFLICT, refusal);
     }
@@ -337,19 +337,27 @@ final class RepairOrders {
   }
 
   /** Whether a stop would be taken, and change anything. */
-  static boolean wouldStop(Repair repair) {
+  static boolean wouldStop(RepairStore repairStore, Repair repair) {
     return repair.phase() != Phase.DISCARDED
         && !repair.phase().isStopped()
-        && whyNotStop(repair) == null;
+        && whyNotStop(repairStore, repair) == null;
   }
 
-  private static @Nullable String whyNotStop(Repair repair) {
+  private static @Nullable String whyNotStop(RepairStore repairStore, Repair repair) {
     boolean hasEnded = repair.phase() == Phase.DONE;
     String name = "Repair " + repair.id;
     if (hasEnded
         && !(repair.rulingsOf(Ruling.Reinstate.class).isEmpty()
             && repair.rulingsOf(Ruling.Unblock.class).isEmpty())) {
       return name + " has let its agents in again. Revoke them instead";
+    }
+    if (repairStore.reinstated().hasLostTrackOf(repair)) {
+      return name
+          + " went on in the time that a resume has lost, and cannot be taken back. Revoke its"
+          + " agents instead, and then apply it";
+    }
+    if (repair.mayHavePublishedAnywhere() && !repair.phase().mayHavePublished()) {
+      return name + " has published in the time that a resume has lost. Wait until it is applying";
     }
     if (hasEnded && repair.unfinishedIn.isEmpty()) {
       return name

@@ -136,7 +136,7 @@ final class RepairStore {
   Map<String, Long> firstBlocks(Collection<String> principals) {
     var firsts = new TreeMap<String, Long>();
     principals.stream()
-        .map(this::stateOf)
+        .map(name -> stateOf(name).withoutEarlyBlock())
         .filter(PrincipalState::isBlocked)
         .forEach(state -> firsts.put(state.principal(), firstBlock(state)));
     return firsts;
@@ -153,7 +153,8 @@ final class RepairStore {
     for (String name : Authority.withDelegators(principal)) {
       PrincipalState state = stateOf(name);
       if (state.isBlocked()) {
-        return new Standing(state.principal(), state.blockedBy(), state.blockedMicros());
+        long repair = state.withoutEarlyBlock().blockedBy();
+        return new Standing(state.principal(), repair, state.blockedMicros());
       }
     }
     return new Standing(null, 0, 0);

@@ -38,6 +38,7 @@ final class ReportValidator {
   private final Erasures erasures;
   private final Redos redos;
   private final Reports reports;
+  private final RollCall rollCall;
   private final Catalog catalog;
   private final Outputs post;
   private final HistoryCheck check;
@@ -68,7 +69,7 @@ final class ReportValidator {
       RepairStore repairStore,
       Redos redos,
       Reports reports,
-      Catalog catalog,
+      RollCall rollCall,
       Outputs post,
       long term,
       long now) {
@@ -76,7 +77,8 @@ final class ReportValidator {
     this.erasures = erasures;
     this.redos = redos;
     this.reports = reports;
-    this.catalog = catalog;
+    this.rollCall = rollCall;
+    catalog = reports.catalog();
     this.repairStore = repairStore;
     this.post = post;
     var issued =
@@ -105,7 +107,7 @@ final class ReportValidator {
     // The partitions that could show what is lost may be down.
     if (lineage > repairStore.coordinatorState().lineage) {
       repairStore.amend().lineage = lineage;
-      repairStore.amend().unconfirmedThrough = repairStore.coordinatorState().lastRepair;
+      rollCall.openFor(lineage);
       repairStore.amend().losses++;
     }
   }
@@ -136,7 +138,10 @@ final class ReportValidator {
     if (!isAhead(footing) && lostRevocations.knows(footing.digest())) {
       vetted.put(partition, footing.obeyed());
       closeStrayEpochs(report);
-      erasures.askAboutLost(footing, repairStore, now);
+      rollCall.hear(partition);
+      if (!rollCall.isOpen()) {
+        erasures.askAboutLost(footing, repairStore, now);
+      }
       if (footing.lossFoundAt() > heededOf(partition).foundAt) {
         lossReports.add(new LossReports.Loss(partition, report, footing), now);
         heedLosses(now);
@@ -155,8 +160,8 @@ final class ReportValidator {
 
   /** Call it in each step. No leader of those partitions has obeyed a directive since its loss. */
   void heedLosses(long now) {
-    if (repairStore.coordinatorState().unconfirmedThrough != 0 && reports.hasHeardAll()) {
-      repairStore.amend().unconfirmedThrough = 0;
+    if (rollCall.isOpen()) {
+      return;
     }
     Repair open = repairStore.applying();
     List<LossReports.Loss> due = lossReports.takeDue(open != null && open.redo != null, now);
@@ -241,7 +246,9 @@ final class ReportValidator {
       return;
     }
     surveys.remove(partition);
-    var lost = new LostOrders(repairStore, survey.report, survey.footing, survey.log, now);
+    long lastKept = rollCall.lastKeptRepair();
+    var lost =
+        new LostOrders(repairStore, lastKept, survey.report, survey.footing, survey.log, now);
     lost.takeOverDiscards();
     long lastDone = repairStore.coordinatorState().lastDone;
     boolean published = false;
@@ -258,9 +265,13 @@ final class ReportValidator {
         Stream.concat(merge.changed().stream(), merge.overruled().stream()).distinct().toList();
     lost.takeOverRevocations(changed, merge.finished());
     lost.ask(merge.overruled());
-    if (wasAhead || !changed.isEmpty() || merge.patched()) {
-      repairStore.amend().wentBackMicros = now;
+    if (!wasAhead && changed.isEmpty() && !merge.patched()) {
+      return;
     }
+    repairStore.amend().wentBackMicros = now;
+    RollCall.Findings findings = rollCall.open(); // Nobody may have announced the loss.
+    findings.lastKeptRepair = lastKept;
+    changed.forEach(state -> findings.principals.add(state.principal()));
     // Gossip may have brought this partition the rulings of repairs that it has not seen.
     boolean ruled =
         merge.patched()
@@ -269,12 +280,9 @@ final class ReportValidator {
                 .anyMatch(state -> !state.inForce().equals(before.of(state.principal()).inForce()));
     if (published || ruled) {
       // Decisions may have been done without this partition.
-      redos.begin(
-          Math.min(lastDone, survey.report.lastDone()) + 1,
-          changed.stream().map(PrincipalState::principal).toList(),
-          ruled || lastDone < repairStore.coordinatorState().lastDone,
-          Map.of(),
-          now);
+      long from = Math.min(lastDone, survey.report.lastDone()) + 1;
+      findings.redoFrom = Math.min(from, Objects.requireNonNullElse(findings.redoFrom, from));
+      findings.unrecorded |= ruled || lastDone < repairStore.coordinatorState().lastDone;
     }
   }
 }

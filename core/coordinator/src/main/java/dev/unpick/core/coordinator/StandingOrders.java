@@ -5,7 +5,6 @@ import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
@@ -58,11 +57,11 @@ public final class StandingOrders {
     return isEarlierReopening || ABOUT_REPAIRS.contains(repair.orders.get(order).command());
   }
 
-  /** Adds an entry to the audit trail. */
-  Reply record(AuditCommand.Note note, long now) {
+  /** Adds an entry to the audit trail, and returns its number. */
+  long record(AuditCommand.Note note, long now) {
     AuditEntry entry = trail.add(note, now);
     noteEntry(entry, Objects.requireNonNullElse(note.author().via(), List.of()));
-    return new Reply.Audit(List.of(entry));
+    return entry.number();
   }
 
   private void noteEntry(AuditEntry entry, List<String> via) {

@@ -159,11 +159,6 @@ final class VerdictOrders {
         plan.phase() == Phase.PLAN && !plan.isAutomatic(),
         Problem.CONFLICT,
         "Repair " + plan.id + " is no longer a plan");
-    require(
-        id > repairStore.coordinatorState().unconfirmedThrough,
-        Problem.CONFLICT,
-        "Plan %d may have been applied in the time that a resume has lost. Wait until every partition has reported, or give this order without that plan"
-            .formatted(id));
     return plan;
   }
 

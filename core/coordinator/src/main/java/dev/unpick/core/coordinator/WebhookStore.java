@@ -3,13 +3,11 @@ package dev.unpick.core.coordinator;
 import static dev.unpick.core.coordinator.Orders.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.AuditCommand;
-import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -22,6 +20,7 @@ import dev.unpick.model.webhook.EventCursor;
 import dev.unpick.model.webhook.Subscription;
 import dev.unpick.model.webhook.WebhookEndpoint;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Keeps the webhooks. The node that leads finds their events, and sends them. */
@@ -29,12 +28,13 @@ final class WebhookStore {
   private static final int MAX_WEBHOOKS = 16;
 
   private final StateTable<String, Subscription> byName;
-  private final Register<Long> lastRemoval;
   private final StateTable<String, Long> additions;
   private final RepairStore repairs;
   private final AuditTrail trail;
+  private final FirstAnswers answers;
 
-  WebhookStore(Staging staging, RepairStore repairs, AuditTrail trail) {
+  WebhookStore(Staging staging, RepairStore repairs, AuditTrail trail, FirstAnswers answers) {
+    this.answers = answers;
     this.repairs = repairs;
     this.trail = trail;
     byName =
@@ -46,7 +46,6 @@ final class WebhookStore {
     additions =
         staging.table(
             Spaces.WEBHOOKS, Tables.Webhooks.ADDITIONS, name -> name.getBytes(UTF_8), Codec.NUMBER);
-    lastRemoval = staging.register(Spaces.WEBHOOKS, Tables.Webhooks.LAST_REMOVAL, Codec.NUMBER, 0L);
   }
 
   Reply submit(WebhookCommand command, long now) {
@@ -61,17 +60,35 @@ final class WebhookStore {
   }
 
   private Subscription add(Control.Author author, WebhookEndpoint endpoint, long now) {
-    requireUnrevoked(author);
     String name = endpoint.name();
-    Long order = Hashes.of(0, Json.write(List.of(author, endpoint.origin(), endpoint.events())));
-    Subscription known = byName.get(name);
-    if (known != null) {
-      require(
-          !author.idempotencyKey().isEmpty() && order.equals(additions.get(name)),
-          Problem.CONFLICT,
-          "There is a webhook " + name + " already");
-      return known;
-    }
+    List<Object> content = List.of(name, endpoint.origin(), endpoint.events());
+    long order = Hashes.of(0, Json.write(List.of(author, endpoint.origin(), endpoint.events())));
+    var _ =
+        answers.once(
+            "webhook ",
+            author,
+            content,
+            () -> {
+              if (author.idempotencyKey().isEmpty() || !isMadeBy(name, order)) {
+                create(author, endpoint, order, now);
+              }
+              return 0;
+            });
+    answers.requireUnrevoked(author); // The answer has the secret.
+    require(
+        isMadeBy(name, order),
+        Problem.CONFLICT,
+        "This order added the webhook " + name + ", which has been removed since");
+    return Objects.requireNonNull(byName.get(name));
+  }
+
+  private boolean isMadeBy(String name, long order) {
+    return Objects.equals(additions.get(name), order);
+  }
+
+  private void create(Control.Author author, WebhookEndpoint endpoint, long order, long now) {
+    String name = endpoint.name();
+    require(byName.get(name) == null, Problem.CONFLICT, "There is a webhook " + name + " already");
     require(
         all().size() < MAX_WEBHOOKS,
         Problem.CONFLICT,
@@ -83,27 +100,25 @@ final class WebhookStore {
     var cursor =
         new EventCursor(
             repairs.coordinatorState().lastRepair, unfinished, EventCursor.Decisions.NONE);
-    var added = new Subscription(endpoint, 0, cursor, DeliveryQueue.EMPTY);
-    byName.put(name, added);
+    byName.put(name, new Subscription(endpoint, 0, cursor, DeliveryQueue.EMPTY));
     additions.put(name, order);
     var _ = trail.submit(new AuditCommand.Note(author, "webhook-add", endpoint.toString()), now);
-    return added;
   }
 
   private List<Subscription> remove(WebhookCommand.RemoveWebhook order, long now) {
-    requireUnrevoked(order.author());
-    long hash = Hashes.of(0, Json.write(order));
-    if (order.author().idempotencyKey().isEmpty() || lastRemoval.get() != hash) {
-      require(
-          byName.get(order.name()) != null,
-          Problem.NOT_FOUND,
-          "There is no webhook " + order.name());
-      byName.put(order.name(), null);
-      additions.put(order.name(), null);
-      lastRemoval.set(hash);
-      var _ =
-          trail.submit(new AuditCommand.Note(order.author(), "webhook-remove", order.name()), now);
-    }
+    String name = order.name();
+    var _ =
+        answers.once(
+            "webhook ",
+            order.author(),
+            name,
+            () -> {
+              require(byName.get(name) != null, Problem.NOT_FOUND, "There is no webhook " + name);
+              byName.put(name, null);
+              additions.put(name, null);
+              var note = new AuditCommand.Note(order.author(), "webhook-remove", name);
+              return trail.add(note, now).number();
+            });
     return all();
   }
 
@@ -121,13 +136,5 @@ final class WebhookStore {
 
   private List<Subscription> all() {
     return byName.all(Tables.Webhooks.BY_NAME).stream().map(StateTable.Found::value).toList();
-  }
-
-  private void requireUnrevoked(Control.Author author) {
-    require(
-        Caller.namesOf(author.principal()).stream()
-            .noneMatch(it -> repairs.stateOf(it).isBlocked()),
-        Problem.REVOKED,
-        author.principal() + " is revoked");
   }
 }

@@ -12,7 +12,6 @@ import dev.unpick.model.api.Amount;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Problem;
-import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Action;
@@ -282,13 +281,9 @@ public final class Outbox {
   }
 
   private Reply state(OutboxCommand.State statement, long now) {
-    try {
-      parts.lossAnswers.state(statement, now);
-    } catch (Refusal e) {
-      return e.refusal();
-    }
+    Reply reply = resolver.state(statement, now);
     dispatcher.wake(Stage.PARKED);
-    return new Reply.Accepted();
+    return reply;
   }
 
   /**

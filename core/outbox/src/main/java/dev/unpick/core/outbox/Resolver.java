@@ -114,9 +114,13 @@ final class Resolver {
     String why = refusals.get(keyOf(order));
     return why == null
         ? Reply.refuse(Problem.NOT_FOUND, "No order with this key has resolved anything here")
-        : Reply.refuse(
-            Problem.CONFLICT,
-            why + ". That was this idempotency key's answer, so use another to try again");
+        : refusedBefore(why);
+  }
+
+  private static Reply refusedBefore(String why) {
+    return Reply.refuse(
+        Problem.CONFLICT,
+        why + ". That was this idempotency key's answer, so use another to try again");
   }
 
   Reply resolve(Resolve command, long wallMicros, long now) {
@@ -145,24 +149,51 @@ final class Resolver {
         : new Reply.Accepted();
   }
 
+  /** A copy that came late would also free what later repairs have changed. */
   Reply release(OutboxCommand.Release command) {
-    // A copy that comes late would also free what later repairs have changed.
-    String key = keyOf(command.author()) + " " + Hashes.of(0, Json.write(command));
-    if (orders.get(key) != null) {
+    return once(
+        command.author(),
+        command,
+        () -> {
+          for (EffectId id : command.effects()) {
+            Entry entry = store.find(id);
+            if (entry == null || entry.listing(command.repair()) == null) {
+              throw new Refusal(
+                  Problem.NOT_FOUND, "Repair " + command.repair() + " lists no effect " + id);
+            }
+          }
+          if (command.effects().isEmpty()) {
+            reconciler.holds.release(command.repair(), command.evenMessages());
+          }
+          store.retained(command.effects()).forEach(reconciler.holds::release);
+        });
+  }
+
+  /** A copy that came late would replace what a later statement has corrected. */
+  Reply state(OutboxCommand.State command, long wallMicros) {
+    return once(command.author(), command, () -> lossAnswers.state(command, wallMicros));
+  }
+
+  /** Carries out an order that comes here in one piece, unless it has had its answer. */
+  private Reply once(Control.Author author, OutboxCommand order, Runnable effect) {
+    boolean hasKey = !author.idempotencyKey().isEmpty();
+    String key = keyOf(author) + " " + Hashes.of(0, Json.write(order));
+    if (hasKey && orders.get(key) != null) {
       return new Reply.Accepted();
     }
-    for (EffectId id : command.effects()) {
-      Entry entry = store.find(id);
-      if (entry == null || entry.listing(command.repair()) == null) {
-        return Reply.refuse(
-            Problem.NOT_FOUND, "Repair " + command.repair() + " lists no effect " + id);
+    String why = hasKey ? refusals.get(key) : null;
+    if (why != null) {
+      return refusedBefore(why);
+    }
+    try {
+      effect.run();
+    } catch (Refusal e) {
+      if (hasKey && !e.problem().retryable()) {
+        refusals.put(key, e.getMessage());
       }
+      return e.refusal();
     }
-    if (command.effects().isEmpty()) {
-      reconciler.holds.release(command.repair(), command.evenMessages());
-    }
-    store.retained(command.effects()).forEach(reconciler.holds::release);
-    if (!command.author().idempotencyKey().isEmpty()) {
+    if (hasKey) {
       orders.put(key, true);
     }
     return new Reply.Accepted();

@@ -11,7 +11,9 @@ import static dev.unpick.model.api.Holdings.Others.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Problem;
@@ -54,6 +56,22 @@ class StatementsTest {
     rig.repair(other, null);
 
     assertThat(sentTexts()).containsExactlyInAnyOrder("-9", "-3");
+  }
+
+  @Test
+  void aLateCopyDoesNotReplaceItsCorrection() {
+    rig.resume();
+    var author = new Control.Author("olga", "Their export", "first");
+    var wrong =
+        new OutboxCommand.State(author, CHARGE.name(), holdings(Map.of(lostKey, FIVE), UNCHANGED));
+    rig.outbox.submit(wrong, rig.now);
+    rig.state(CHARGE, holdings(Map.of(lostKey, NINE), UNCHANGED));
+    rig.restart();
+
+    assertThat(rig.outbox.submit(wrong, rig.now)).isEqualTo(new Reply.Accepted());
+    rig.repair(charge, null);
+
+    assertThat(sentTexts()).containsExactly("-9");
   }
 
   @Test

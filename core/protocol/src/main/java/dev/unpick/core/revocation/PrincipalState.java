@@ -23,6 +23,9 @@ public record PrincipalState(
     long blockedMicros,
     List<InForce> inForce,
     @Nullable Pending pending) {
+  /** In place of the repair, for a block that a resumed coordinator cannot number yet. */
+  public static final long NO_REPAIR_YET = Long.MAX_VALUE;
+
   private static final int HAS_PRIOR = 1;
   private static final int HAS_UNSURE = 2;
   private static final int HAS_CUTS = 4;
@@ -64,9 +67,20 @@ public record PrincipalState(
     return blockedBy != 0;
   }
 
+  public boolean isBlockedEarly() {
+    return blockedBy == NO_REPAIR_YET;
+  }
+
+  /** As far as repairs have ordered it. */
+  public PrincipalState withoutEarlyBlock() {
+    return isBlockedEarly() ? unblock() : this;
+  }
+
   /** The latest repair that blocks it or has a revocation in force, or 0. */
   public long lastRevokedBy() {
-    return inForce.stream().mapToLong(InForce::repair).reduce(blockedBy, Math::max);
+    return inForce.stream()
+        .mapToLong(InForce::repair)
+        .reduce(withoutEarlyBlock().blockedBy, Math::max);
   }
 
   public PrincipalState block(long repair, long now) {
