@@ -239,6 +239,24 @@ class RuleTrapsTest extends WithRules {
   }
 
   @Test
+  void aSecondRepairGoesStraightFromTheFirstOnesValuesToItsOwn() throws Exception {
+    shop.revoke("bot");
+    run("early", "update items set pence = pence + 10 where sku = 'jam'");
+    run("late", "update items set pence = pence + 200 where sku = 'jam'");
+    orderAndBill("a", "jam");
+    shop.settle();
+    shop.revoke("late");
+    keepAll();
+    shop.admin.script("alter table lines add check (pence <= 200)");
+
+    shop.revoke("early");
+    assertThat(shop.refusals()).isEmpty();
+    keepAll();
+    assertThat(shop.admin.texts("select pence from lines")).containsExactly("50");
+    assertThat(paid()).isEqualTo(Map.of("a", 50L));
+  }
+
+  @Test
   void noRuleCountsForATransactionThatCitesAReceipt() throws Exception {
     shop.unpick.as("teller").insert(Shop.RATES, "gbp", Map.of("rate", 1));
     shop.receipts.put("r", shop.unpick.as("web").readRow(Shop.RATES, "gbp").receipt());

@@ -1,5 +1,6 @@
 package dev.unpick.core.outbox;
 
+import dev.unpick.model.attach.Attached;
 import dev.unpick.core.CodeInvocation;
 import dev.unpick.core.Inputs;
 import dev.unpick.core.Settings;
@@ -68,6 +69,7 @@ final class Operations {
         entry.held == null
             ? new Operation(Step.SEND, number, subject, subject)
             : switch (kind.compensation()) {
+              case Compensation.Voiding<P> _ when adjusts(entry) -> replace(entry, number);
               case Compensation.Voiding<P> _ -> new Operation(Step.VOID, number, subject, null);
               case Compensation.Reversal<P> reversal when adjusts(entry) ->
                   adjust(release, kind, reversal, entry, number);
@@ -110,9 +112,24 @@ final class Operations {
     Kinds.Declared declared = entry.corrected() == null || entry.isRight() ? null : kinds.of(entry);
     return declared != null
         && !entry.holdsAnothers()
-        && declared.compensation() instanceof Compensation.Reversal
-        && declared.kind().difference().isPresent()
+        && (takesReplacements(declared.kind())
+            || (declared.compensation() instanceof Compensation.Reversal
+                && declared.kind().difference().isPresent()))
         && Objects.equals(currencyOf(entry, entry.held), currencyOf(entry, entry.wanted));
+  }
+
+  /** After a void, an attached database would hold what a transaction first wrote, for a while. */
+  private static boolean takesReplacements(EffectKind<?> kind) {
+    return kind.route() instanceof EffectKind.Outside<?> route
+        && route.connector().equals(Attached.CONNECTOR);
+  }
+
+  /** An adjustment that takes back all that is held, by sending what is right. */
+  private static Operation replace(Entry entry, int number) {
+    Run.Effect right = Objects.requireNonNull(entry.wanted);
+    var operation = new Operation(Step.REVERSE, number, entry.subject(), right);
+    operation.composed = right.payload();
+    return operation;
   }
 
   /** The part of what an entry holds that its adjustment takes back. */
@@ -122,8 +139,9 @@ final class Operations {
   }
 
   private <P extends Record> Run.Effect excessOf(Catalog release, EffectKind<P> kind, Entry entry) {
-    var reversal = (Compensation.Reversal<P>) kind.compensation();
-    return adjust(release, kind, reversal, entry, Entry.NONE).subject;
+    return kind.compensation() instanceof Compensation.Reversal<P> reversal
+        ? adjust(release, kind, reversal, entry, Entry.NONE).subject
+        : entry.subject();
   }
 
   private @Nullable String currencyOf(Entry entry, Run.@Nullable Effect effect) {
