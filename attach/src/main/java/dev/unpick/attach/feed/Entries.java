@@ -58,7 +58,8 @@ final class Entries {
         dropped(commit, parents, layouts),
         ruled.equals(Ruled.NOTHING) ? null : ruled,
         CommitSources.of(commit, tables),
-        again ? true : null);
+        again ? true : null,
+        commit.visibleMicros() == 0 ? null : commit.visibleMicros());
   }
 
   private static @Nullable Map<Long, List<Integer>> dropped(

@@ -16,7 +16,7 @@ import java.util.Set;
  * @param reaches if it is the adapter's own undo, the earliest number that it was about. Otherwise
  *     0
  * @param unreadable a table of which it changed a row that could not be read, or empty
- * @param unsent the layouts under which it inserted rows to be sent that could not be read
+ * @param visibleMicros for an undo, a time by which it had been committed. 0 if that is not known
  * @param triggered the generations of the tables that only its triggers changed
  * @param seen the rows that its {@linkplain Witness witnesses} showed
  */
@@ -32,7 +32,8 @@ public record Commit(
     List<String> receipts,
     long reaches,
     String unreadable,
-    List<Layout> unsent,
+    List<Unsent> unsent,
+    long visibleMicros,
     List<Edit> edits,
     List<Long> triggered,
     List<Edit> seen) {
@@ -55,6 +56,7 @@ public record Commit(
         reaches,
         unreadable,
         unsent,
+        visibleMicros,
         edits.stream().filter(it -> !rows.contains(it.row())).toList(),
         triggered,
         seen.stream().filter(it -> !rows.contains(it.row())).toList());
@@ -69,7 +71,7 @@ public record Commit(
         .number(beganMicros)
         .text(role);
     out.list(labels, Encoder::text).list(receipts, Encoder::text).number(reaches).text(unreadable);
-    out.list(unsent, (to, layout) -> to.number(layout.id()));
+    out.list(unsent, (to, it) -> it.write(to)).number(visibleMicros);
     out.list(edits, (to, edit) -> edit.write(to)).list(triggered, Encoder::number);
     out.list(seen, (to, row) -> row.write(to));
   }
@@ -87,7 +89,8 @@ public record Commit(
         in.list(Decoder::text),
         in.number(),
         in.text(),
-        format < 5 ? List.of() : in.list(from -> layouts.byId(from.number())),
+        format < 5 ? List.of() : in.list(from -> Unsent.read(from, layouts)),
+        format < 5 ? 0 : in.number(),
         in.list(from -> Edit.read(from, layouts, format)),
         format < 4 ? List.of() : in.list(Decoder::number),
         format < 4 ? List.of() : in.list(from -> Edit.read(from, layouts, format)));

@@ -57,17 +57,14 @@ public final class InboxReader {
   private long xid;
   private long micros;
   private long reaches;
+  private long visibleMicros;
   private int part;
   private int cells;
   private long chars;
   private String role = "";
   private String unreadable = "";
   private final List<String> unread = new ArrayList<>();
-  private final Map<Long, Layout> unsent = new TreeMap<>();
-
-  /** The entries are the adapter's, which moves rows that have come back to other partitions. */
-  private boolean moving;
-
+  private SendWatch sent = new SendWatch();
   private final Set<RowName> parents = new HashSet<>();
   private int parentCells;
   private long boot;
@@ -117,7 +114,7 @@ public final class InboxReader {
       end(true);
       xid = entry.xid();
       boot = entry.boot();
-      moving = false;
+      sent = new SendWatch();
       micros = entry.micros();
       beganMicros = entry.beganMicros();
     }
@@ -131,11 +128,14 @@ public final class InboxReader {
       long marked = Long.parseLong(texts.now());
       if (said.equals("undo")) {
         reaches = marked;
+        visibleMicros = sql.number("select (extract(epoch from clock_timestamp()) * 1e6)::bigint");
+        sent.undoing();
       } else if (said.equals("move")) {
         // What follows is no part of the undo: it stands, or is undone, like anybody's work.
         end(true);
         beganMicros = micros;
-        moving = true;
+      } else if (said.equals("rewrite")) {
+        sent.rewriting(marked);
       } else if (said.equals("layout")) {
         early.releaseAll();
         layouts.reach(sql, marked);
@@ -153,19 +153,16 @@ public final class InboxReader {
       longStatement = said;
     }
     Layout layout = layouts.current(entry.rel());
+    boolean sends = layout != null && sent.sends(layout, entry);
     if (layout == null
         || !texts.readable()
-        || !add(layout, entry, said.equals(AGAIN) ? longStatement : said)) {
+        || !add(layout, entry, said.equals(AGAIN) ? longStatement : said, sends)) {
       unreadable = layout == null ? "the table with the oid " + entry.rel() : layout.name();
       unread.add(entry.place());
-      if (layout != null && sends(entry)) {
-        unsent.put(layout.id(), layout);
+      if (layout != null && sends) {
+        sent.couldNotRead(layout);
       }
     }
-  }
-
-  private boolean sends(Inbox.Entry entry) {
-    return entry.sends() && reaches == 0 && !moving;
   }
 
   private void witness(@Nullable Layout table, Inbox.Texts texts) {
@@ -187,7 +184,7 @@ public final class InboxReader {
   }
 
   /** Returns whether its images fit the layout. */
-  private boolean add(Layout layout, Inbox.Entry entry, String said) throws SQLException {
+  private boolean add(Layout layout, Inbox.Entry entry, String said, boolean sends) throws SQLException {
     String old = entry.texts().old();
     String now = entry.texts().now();
     Image before = old.isEmpty() ? null : layout.parse(old);
@@ -197,7 +194,7 @@ public final class InboxReader {
     }
     byTriggers.merge(layout.generation(), entry.byTrigger(), Boolean::logicalAnd);
     if (before == null || after == null) {
-      early.take(new Edit(layout, before, after, Intent.NONE, sends(entry)), entry);
+      early.take(new Edit(layout, before, after, Intent.NONE, sends), entry);
     } else if (layout.hasKey() && layout.nameOf(before).equals(layout.nameOf(after))) {
       if (statement == null || !statement.is(said, entry.path(), layout)) {
         statement =
@@ -209,13 +206,13 @@ public final class InboxReader {
                 layouts.circularKeysOf(layout));
       }
       early.take(
-          new Edit(layout, before, after, statement.intentFor(before, after), sends(entry))
+          new Edit(layout, before, after, statement.intentFor(before, after), sends)
               .markDigests(entry.abridged()),
           entry);
     } else {
       early.take(new Edit(layout, before, null, Intent.NONE), entry);
       early.take(
-          new Edit(layout, null, after, Intent.naming(layout.body().key()), sends(entry)), entry);
+          new Edit(layout, null, after, Intent.naming(layout.body().key()), sends), entry);
     }
     return true;
   }
@@ -279,7 +276,8 @@ public final class InboxReader {
               List.copyOf(receipts),
               reaches,
               unreadable,
-              last ? List.copyOf(unsent.values()) : List.of(),
+              last ? sent.unsent() : List.of(),
+              visibleMicros,
               Chains.ordered(edits),
               byTriggers.keySet().stream().filter(byTriggers::get).toList(),
               last ? seen : List.of()));
@@ -294,8 +292,8 @@ public final class InboxReader {
       seenCells = 0;
       part = 0;
       reaches = 0;
+      visibleMicros = 0;
       unreadable = "";
-      unsent.clear();
       names.clear();
       byTriggers.clear();
       receipts.clear();

@@ -209,6 +209,10 @@ public record Layout(
     return Objects.requireNonNullElse(body.ancestors, List.of());
   }
 
+  boolean isSent() {
+    return body.rules != null && body.rules.send() != null;
+  }
+
   public boolean hasKey() {
     return !body.key.isEmpty();
   }

@@ -123,7 +123,7 @@ public final class Layouts {
   /** The oids of the tables whose rows are sent. */
   List<Long> sendingTables() {
     return byRel.values().stream()
-        .filter(it -> it.rel() > 0 && it.body().rules() != null && it.body().rules().send() != null)
+        .filter(it -> it.rel() > 0 && it.isSent())
         .map(Layout::rel)
         .toList();
   }

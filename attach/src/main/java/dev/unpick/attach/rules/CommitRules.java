@@ -1,5 +1,6 @@
 package dev.unpick.attach.rules;
 
+import dev.unpick.attach.journal.Unsent;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.attach.journal.Commit;
@@ -120,10 +121,10 @@ public final class CommitRules {
         }
       }
     }
-    for (Layout table : commit.unsent()) {
-      TableRules own = rulesOf.apply(table);
+    for (Unsent rows : commit.unsent()) {
+      TableRules own = rulesOf.apply(rows.table());
       if (own != null && own.send() != null) {
-        found.rowsSentBy(table, own).add(Sending.Row.unreadIn(commit.xid()));
+        found.rowsSentBy(rows.table(), own).add(Sending.Row.someOf(commit.xid(), rows.why()));
       }
     }
     found.derivations.sort(Comparator.comparingInt(Ranked::rank));

@@ -154,6 +154,38 @@ class SendsTest extends WithRules {
   }
 
   @Test
+  void soIsOneThatMayOnlyHaveMovedFromAnotherPartition() throws Exception {
+    String send = ": {to: billing.bill, input: {customer: id, order: id, pence: pence}}\n";
+    open(
+        """
+        create table bills (id text, year int, pence int, primary key (id, year)) partition by list (year);
+        create table old partition of bills for values in (1); create table new partition of bills default;
+        """,
+        "send:\n  old" + send + "  new" + send);
+    run("biller", "insert into bills values ('ann', 1, 100), ('bob', 2, 50)");
+    run("clerk", "update bills set year = 2");
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("ann", 100L, "bob", 50L));
+    assertThat(groups()).isEqualTo(Map.of("+unsent:shop.new", 1L));
+  }
+
+  @Test
+  void anOldBillThatARewriteGivesTheTupleOfANewOneIsNotSent() throws Exception {
+    open(
+        ShopSql.SCHEMA + ORDER + bill("gone", 1) + bill("old", 7) + "delete from bills where pence = 1",
+        ONLY_SENDS);
+    shop.admin.script("vacuum (index_cleanup on) bills");
+    shop.admin.script(
+        "begin;"
+            + bill("new", 200)
+            + "alter table bills add noise float default random();"
+            + "update bills set ord = ord; commit");
+    shop.settle();
+    assertThat(paid()).doesNotContainKey("old");
+    assertThat(groups()).containsOnlyKeys("+unsent:shop.bills");
+  }
+
+  @Test
   void aRemovalListsABillThatCommitsWhileItWaits() throws Exception {
     open(ShopSql.SCHEMA + ORDER, ONLY_SENDS);
     run("biller", bill("sent", 1));

@@ -37,24 +37,39 @@ public record Sending(String table, long id, Target target, List<Row> rows) {
    * @param values by column, without the nulls. Null if they are too long, or were not read
    * @param derivedEarlier the sent columns with rules, if an earlier part of the transaction
    *     inserted the row
-   * @param unread true if it stands for all rows that the adapter could not read
+   * @param obstacle if it stands for all rows that the adapter could not follow
    */
   public record Row(
       String key,
       @Nullable Map<String, String> values,
       @Nullable List<Shape.Column> derivedEarlier,
-      @Nullable Boolean unread) {
-    public static Row unreadIn(long xid) {
-      return new Row("(in unpick.unread, under the xid %d)".formatted(xid), null, null, true);
+      @Nullable Obstacle obstacle) {
+    public static Row someOf(long xid, Obstacle why) {
+      return new Row("(a row of the xid %d)".formatted(xid), null, null, why);
     }
 
     /** Why it has no values. */
     String lack() {
-      return unread == null
-          ? "its values have over %d characters".formatted(MOST_CHARS)
-          : "the row has a character that Unicode lacks, is too large for the adapter's memory, or"
-              + " has columns that were altered with event triggers off";
+      return switch (obstacle) {
+        case null -> "its values have over %d characters".formatted(MOST_CHARS);
+        case UNREADABLE ->
+            "it has a character that Unicode lacks, is too large for the adapter's memory, or has"
+                + " columns that were altered with event triggers off. It is in unpick.unread";
+        case MOVED ->
+            "it may only have been moved from another partition, which has sent it. The same goes"
+                + " for that transaction's later rows";
+        case REWRITTEN ->
+            "that transaction inserted rows, rewrote the table and then changed rows, so its new"
+                + " rows cannot be told from the old. Check which of them were sent";
+      };
     }
+  }
+
+  /** Why the adapter cannot say which rows to send. A journal stores these by their order. */
+  public enum Obstacle {
+    UNREADABLE,
+    MOVED,
+    REWRITTEN
   }
 
   /** The handlers that an attached database may call, by {@code service.handler}. */

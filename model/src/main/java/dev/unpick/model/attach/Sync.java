@@ -73,6 +73,7 @@ public record Sync(
    * @param ruled with no derivation tried yet, and no children
    * @param again true if another cluster, or a history that is lost, may have sent its rows. For an
    *     undo, if such a one has ordered it
+   * @param visibleMicros for an undo, a time by which it had been committed, if that is known
    */
   public record Entry(
       long number,
@@ -90,7 +91,8 @@ public record Sync(
       @Nullable Map<Long, List<Integer>> dropped,
       @Nullable Ruled ruled,
       @Nullable Sources sources,
-      @Nullable Boolean again) {}
+      @Nullable Boolean again,
+      @Nullable Long visibleMicros) {}
 
   /**
    * A name by which later entries' parents may mean a row that an entry has written.
