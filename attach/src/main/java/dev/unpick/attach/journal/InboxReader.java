@@ -184,7 +184,8 @@ public final class InboxReader {
   }
 
   /** Returns whether its images fit the layout. */
-  private boolean add(Layout layout, Inbox.Entry entry, String said, boolean sends) throws SQLException {
+  private boolean add(Layout layout, Inbox.Entry entry, String said, boolean sends)
+      throws SQLException {
     String old = entry.texts().old();
     String now = entry.texts().now();
     Image before = old.isEmpty() ? null : layout.parse(old);
@@ -211,8 +212,7 @@ public final class InboxReader {
           entry);
     } else {
       early.take(new Edit(layout, before, null, Intent.NONE), entry);
-      early.take(
-          new Edit(layout, null, after, Intent.naming(layout.body().key()), sends), entry);
+      early.take(new Edit(layout, null, after, Intent.naming(layout.body().key()), sends), entry);
     }
     return true;
   }

@@ -3,10 +3,10 @@ package dev.unpick.attach.journal;
 import dev.unpick.model.attach.Sending.Obstacle;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one transaction's entries, and finds where its {@link NetInserts} cannot be trusted. */

@@ -1,6 +1,5 @@
 package dev.unpick.attach.rules;
 
-import dev.unpick.attach.journal.Unsent;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.attach.journal.Commit;
@@ -8,6 +7,7 @@ import dev.unpick.attach.journal.Edit;
 import dev.unpick.attach.journal.Image;
 import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.journal.TableRules;
+import dev.unpick.attach.journal.Unsent;
 import dev.unpick.attach.journal.Values;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.Derivation;

@@ -172,7 +172,11 @@ class SendsTest extends WithRules {
   @Test
   void anOldBillThatARewriteGivesTheTupleOfANewOneIsNotSent() throws Exception {
     open(
-        ShopSql.SCHEMA + ORDER + bill("gone", 1) + bill("old", 7) + "delete from bills where pence = 1",
+        ShopSql.SCHEMA
+            + ORDER
+            + bill("gone", 1)
+            + bill("old", 7)
+            + "delete from bills where pence = 1",
         ONLY_SENDS);
     shop.admin.script("vacuum (index_cleanup on) bills");
     shop.admin.script(

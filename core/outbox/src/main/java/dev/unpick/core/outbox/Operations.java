@@ -1,6 +1,5 @@
 package dev.unpick.core.outbox;
 
-import dev.unpick.model.attach.Attached;
 import dev.unpick.core.CodeInvocation;
 import dev.unpick.core.Inputs;
 import dev.unpick.core.Settings;
@@ -12,6 +11,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Amount;
 import dev.unpick.model.api.EffectId;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;

@@ -1,0 +1,52 @@
+# Sending each row of an attached database once
+
+An outside check of 0.7.0, by a model, charged cards wrongly in ten ways that lay just beside an ordinary night. They had three roots. Only the chosen option of each table was built.
+
+## Who has read the journal
+
+Whether an entry might be a repeat, and whether an undo might be a lost one, were both told by comparing the database's clock with the time of the partition's last loss. A new cluster has no loss (N4401, N4402), and clocks differ (N4411).
+
+| Option | Why, or why not |
+|---|---|
+| Store the last number that was confirmed | The last report may have been recorded, and its answer lost |
+| Store the last number that was offered, before each report | It is right, but an adapter that dies between the two would have its own cluster asked. So the reader has to be stored as well. And journals of 0.7.0 lack the number |
+| **Store the reader. When it changes, the journal's end is the mark** | Chosen. Nothing is offered before it is packed, so the journal is its own mark, also in 0.7.0. It asks too much only about a backlog that was packed and not yet reported |
+
+A reader is a cluster's claim and the identity of its partition's last loss. The adapter learns it when it starts, and says it with each report and each fetch of steps. The partition refuses one that is out of date, and the adapter starts again.
+That removed the feeder's way of going on after a restore, and both comparisons of clocks.
+
+The last confirmed number is stored too, after each report. It shows a partition that has gone back without knowing, such as one restored to before its service was added.
+
+An undo may still be in the inbox when the reader changes, so undos have a range of their own, which ends after one more pack. A bill in the inbox cannot have been read, and is charged unasked.
+
+**The upgrade** takes the owner for the reader. Calling the reader unknown was the first idea, and would have raised decisions at nearly every upgrade under load, since the old adapter stops between a pack and its report. That still happens to a partition that has ever lost history, where nothing proves who read last.
+
+## What is sent
+
+Sends were found in one part of a transaction at a time, by key, among the entries that could be read (N4403, N4404, N4419, N4422).
+
+| Option | Why, or why not |
+|---|---|
+| Hold a transaction's new rows in the adapter until it ends | A billing run can be larger than its memory |
+| Scan all parts when the first is reported | It needs no new format. But the journal does not link the two halves of a change of key, and a trigger's changes lose the first half altogether |
+| **Follow each row from tuple to tuple in the inbox, by a recursive query, and mark its last change** | Chosen. PostgreSQL spills to disk, and keys play no part |
+
+The call is made by the part that has the last change. An earlier part may have worked a derived column out, so those columns are then read from the cells.
+A transaction that 0.7.0 packed and had not reported is sent as that release would have sent it.
+
+Tuples prove nothing across a rewrite of the table, or a move to another partition. Both are asked about.
+
+## The order of commits
+
+Transactions were ordered by their last writes. That is right for each row, but a rule reads other rows, and was tried on values that had not been committed (N4408).
+
+| Option | Why, or why not |
+|---|---|
+| PostgreSQL's commit timestamps | They need a restart of the server |
+| Let a rule also count for the value before an overlapping write | The right value is then the correction's 120, and not 100. And it rewrites honest orders where no agent was |
+| Record each reader's snapshot, and put the writers that it lacks after it | It also covers a slow commit. But under repeatable read a transaction can depend on one that its snapshot lacks, and ties have no right order |
+| **A deferred trigger takes one more turn, in each transaction that writes a table which a rule joins** | Chosen. Deferrable keys had one already, for each row. Now there is one for each transaction, in two steps, so that it outlasts `SET CONSTRAINTS` and the application's deferred triggers |
+
+**It leaves** the moment between that turn and the commit's becoming visible, which is the flush of the log, or the life of a prepared transaction. An order that both reads and ends within it is unexplained, and the repair's `unseen-readers` question lists it.
+
+The old trigger's table had the name of a sequence of 0.5.0. In a database that came from that release, it was therefore never made. The new one has another name.
