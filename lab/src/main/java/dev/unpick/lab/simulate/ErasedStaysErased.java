@@ -65,6 +65,7 @@ final class ErasedStaysErased implements Checker {
     this.inspector = inspector;
     this.replicas = replicas;
     this.desk = desk;
+ desk.goBy(this::wasErased);
   }
 
   @Override

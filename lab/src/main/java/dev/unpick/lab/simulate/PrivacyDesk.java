@@ -1,5 +1,7 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.ActionId;
+import java.util.function.Predicate;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.ErasureCommand;
@@ -20,8 +22,9 @@ final class PrivacyDesk {
   private final Dice dice;
   private final MemoryCluster cluster;
   private final List<ErasureCommand.Erase> taken = new ArrayList<>();
-  private final Set<String> asked = new HashSet<>();
-  private int count;
+  
+  private Predicate<ActionId> isErased = _ -> false;
+ private int count;
   private int waiting;
 
   PrivacyDesk(Dice dice, MemoryCluster cluster) {
@@ -47,17 +50,20 @@ final class PrivacyDesk {
         0);
   }
 
-  /**
-   * Whether a verdict's input names a key that it has asked about, or may have expired with one.
-   */
+  /** The record says which actions are erased, since the desk knows only keys. */
+  void goBy(Predicate<ActionId> record) {
+    isErased = record;
+  }
+
+  /** Whether a verdict's action is erased, or may have expired since it gave an order. */
   boolean mayHaveErased(Ruling.Verdict verdict) {
     boolean isOld =
         cluster.timeline().now() - verdict.action().position().clock() > TimeUnit.DAYS.toMicros(1);
-    return asked.stream().anyMatch(key -> isOld || verdict.input().contains('"' + key));
+    return isErased.test(verdict.action()) || (isOld && count > 0);
   }
 
   private void send(ErasureCommand.Erase order) {
-    asked.addAll(order.keys());
+    
     cluster
         .coordinator()
         .submit(

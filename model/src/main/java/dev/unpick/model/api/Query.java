@@ -213,6 +213,17 @@ public sealed interface Query extends Command {
   record ListOwed(List<String> places, List<String> keys, @Nullable String cursor)
       implements Query {}
 
+  /** Which of some rows are erased. Answered with {@link ErasedRows}. */
+  record FindErased(List<RowAt> rows) implements Query {}
+
+  /** A row as it was at a read point. */
+  record RowAt(int partition, RowRef row, Position point) {
+    /** It stands for all of an action. */
+    public static RowAt of(ActionId action) {
+      return new RowAt(action.partition(), RowRef.answerOf(action.position()), action.position());
+    }
+  }
+
   /** Answered with {@link Queues}. */
   record ShowQueues() implements Query {}
 
@@ -290,6 +301,19 @@ public sealed interface Query extends Command {
 
   record Owed(List<DroppedCorrection> items, @Nullable String next)
       implements Answer, Listing<DroppedCorrection> {}
+
+  record ErasedRows(List<RowAt> rows) implements Answer {}
+
+  /** Another answer, with the rows of other keys that it shows and that may be erased. */
+  record Mentioning(Reply reply, List<Mention> mentions) implements Answer {}
+
+  /**
+   * A row that an item's action has read.
+   *
+   * @param item a JSON pointer into the answer
+   * @param key as the answer shows it
+   */
+  record Mention(String item, RowAt row, String key) {}
 
   record Callers(List<Called> items) implements Answer {}
 

@@ -1,5 +1,6 @@
 package dev.unpick.model.history;
 
+import dev.unpick.model.view.Blanks;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -334,6 +335,17 @@ public sealed interface Ruling {
 
     public Verdict having(@Nullable Snapshot snapshot) {
       return new Verdict(action, choice, input, seen, snapshot);
+    }
+
+    /** Whether its input has an application's data. */
+    public boolean hasData() {
+      return List.of(Choice.REPLACE, Choice.EDIT, Choice.ANSWERED, Choice.ASK).contains(choice)
+          && input.length() > NO_CHANGES.length();
+    }
+
+    /** Without its action's input, or what that had read. */
+    public Verdict blanked() {
+      return new Verdict(action, choice, hasData() ? Blanks.VALUE : input, seen);
     }
 
     /** What it counts towards the limits on an order and on a message. */

@@ -36,6 +36,11 @@ public interface Store extends StoreReader {
   /** How many records were ever appended. */
   long recordCount();
 
+  /** No file has a record below this clock value. An expired one stays until all in its file are. */
+  default long oldestOnDisk() {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * The greatest clock below {@code beforeClock} posted under the term with any bit of the mask.
    */

@@ -53,6 +53,7 @@ final class Erasures {
   private List<Order> retiring = List.of();
   private byte @Nullable [] blankingFrom;
   private long lookedAt;
+ private long horizon;
 
   private record PartId(long stamp, int partition) {
     byte[] key() {
@@ -183,7 +184,7 @@ final class Erasures {
 
   /** Once a day it deletes the keys that are due, and has files purged if anything has left. */
   void tidy(RepairStore repairs, Reports reports, long now) {
-    long horizon = repairs.coordinatorState().horizon;
+    horizon = repairs.coordinatorState().horizon;
     if (Purges.at(purges.get(), now) != purges.get()) {
       purges.set(Purges.at(purges.get(), now));
     }
@@ -195,7 +196,7 @@ final class Erasures {
         return;
       }
       lookedAt = now;
-      retiring = live().takeWhile(order -> isDue(order, horizon, now)).toList();
+      retiring = live().takeWhile(order -> isDue(order, now)).toList();
     }
     if (!retiring.isEmpty()) {
       blankingFrom =
@@ -231,22 +232,25 @@ final class Erasures {
         && verdict.action().position().clock() < order.stamp();
   }
 
-  /** A verdict without its input, if that names a key which has been erased since its action. */
+  /**
+   * A verdict for a listing that asks the action's partition whether that is erased. Once the
+   * action has expired nobody can tell, and an order that may cover it hides its input.
+   */
   Ruling.Verdict shown(Ruling.Verdict verdict) {
-    int partition = verdict.action().partition();
-    return ErasedVerdicts.hasInput(verdict)
-            && stamps.getOrDefault(partition, List.of()).stream()
-                .filter(stamp -> verdict.action().position().clock() < stamp)
-                .anyMatch(stamp -> ErasedVerdicts.names(verdict, partOf(stamp, partition).keys()))
-        ? ErasedVerdicts.blank(verdict)
-        : verdict;
+    return verdict.action().position().clock() < horizon ? shownUnasked(verdict) : verdict;
+  }
+
+  /** The same for an answer that asks no partition. The coordinator knows no action's key. */
+  Ruling.Verdict shownUnasked(Ruling.Verdict verdict) {
+    List<Long> own = stamps.getOrDefault(verdict.action().partition(), List.of());
+    return !own.isEmpty() && verdict.action().position().clock() < own.getLast() ? verdict.blanked() : verdict;
   }
 
   private static @Nullable Long nullIfZero(long count) {
     return count == 0 ? null : count;
   }
 
-  private boolean isDue(Order order, long horizon, long now) {
+  private boolean isDue(Order order, long now) {
     // Expired actions are stored for over a day more, and `verify` replays them with their
     // verdicts.
     return order.stamp() + 2 * DAY_MICROS < horizon

@@ -50,7 +50,7 @@ record RepairViews(
     return switch (control) {
       case Control.Show show when show.whole() -> repairStore.verdicts().expand(repair);
       case Control.ListRepairs _ -> RepairView.withoutDecisions(repair.rulings);
-      default -> repairStore.verdicts().show(repair, erasures::shown);
+      default -> repairStore.verdicts().show(repair, erasures::shownUnasked);
     };
   }
 

@@ -91,7 +91,7 @@ final class Verdicts {
         found -> {
           List<Ruling.Verdict> page =
               found.value().stream()
-                  .map(it -> isWanted.test(it) ? ErasedVerdicts.blank(it) : it)
+                  .map(it -> isWanted.test(it) ? it.blanked() : it)
                   .toList();
           if (!page.equals(found.value())) {
             var key = new Decoder(Staging.untagged(found.key()));

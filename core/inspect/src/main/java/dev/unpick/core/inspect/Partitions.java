@@ -1,5 +1,7 @@
 package dev.unpick.core.inspect;
 
+import dev.unpick.model.history.Ruling;
+import java.util.Set;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
@@ -33,11 +35,13 @@ final class Partitions {
   private static final int QUERIES_PER_PAGE = 64;
 
   final Catalog catalog;
-  private final Leaders leaders;
+  final ErasedReads erasedReads;
+ private final Leaders leaders;
 
   Partitions(Catalog catalog, Leaders leaders) {
     this.catalog = catalog;
     this.leaders = leaders;
+ erasedReads = new ErasedReads(catalog, leaders);
   }
 
   List<Integer> all() {
@@ -96,7 +100,13 @@ final class Partitions {
             Catalog.COORDINATOR,
             new Command.ListVerdicts(repair, action, paging),
             Reply.Verdicts.class);
-    return new Page<>(page.items(), page.next());
+    Set<Query.RowAt> erased =
+        erasedReads.among(page.items().stream().map(Reply.Verdicts.Given::verdict).filter(Ruling.Verdict::hasData).map(it -> Query.RowAt.of(it.action())).toList());
+    return new Page<>(
+        page.items().stream()
+            .map(it -> erased.contains(Query.RowAt.of(it.verdict().action())) ? new Reply.Verdicts.Given(it.verdict().blanked(), it.order()) : it)
+            .toList(),
+        page.next());
   }
 
   /**
@@ -162,7 +172,7 @@ final class Partitions {
   }
 
   List<Reply> tryAll(List<Leaders.Ask> asks) {
-    return asks.isEmpty() ? List.of() : leaders.ask(asks);
+    return asks.isEmpty() ? List.of() : erasedReads.hideIn(leaders.ask(asks));
   }
 
   static List<Leaders.Ask> asks(List<Integer> partitions, IntFunction<Command> command) {

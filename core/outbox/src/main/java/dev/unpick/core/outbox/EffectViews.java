@@ -90,6 +90,11 @@ public final class EffectViews {
         .toList();
   }
 
+  /** Takes erased data out of what is listed for ever. Returns where to go on, or null at the end. */
+  public byte @Nullable [] forgetErased(byte @Nullable [] from) {
+    return store.forgetErased(from);
+  }
+
   /** A page of all the effects that are not settled. */
   public List<EffectId> open(@Nullable EffectId after, int limit) {
     return store.queues.open(lanes.count(), after, limit);

@@ -33,6 +33,11 @@ public interface OutboxHost {
     return false;
   }
 
+  /** Whether an action's effects may have something that is erased. */
+  default boolean mayHaveErasedData(String key, Position action) {
+    return isErased(key, action);
+  }
+
   /** Hands an attempt to its connector once the open batch is committed. */
   void dispatch(Attempt attempt);
 

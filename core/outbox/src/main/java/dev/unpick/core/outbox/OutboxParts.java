@@ -57,7 +57,7 @@ final class OutboxParts {
     this.partition = partition;
     service = catalog.ofPartition(partition);
     cluster = settings.cluster();
-    store = new OutboxStore(staging, partition, host::lostTime);
+    store = new OutboxStore(staging, partition, host::lostTime, host::mayHaveErasedData);
     statements = new Statements(staging, store);
     listings = new Listings(staging, partition);
     kinds =

@@ -1,5 +1,6 @@
 package dev.unpick.core.outbox;
 
+import java.util.function.BiPredicate;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -31,6 +32,8 @@ final class OutboxStore {
   static final int HOLDS = Spaces.OUTBOX + 5;
   static final int STATED = Spaces.OUTBOX + 6;
 
+  private static final int COPIES_PER_STEP = 64;
+
   static final Comparator<EffectId> ORDER =
       Comparator.comparing((EffectId id) -> id.action().position()).thenComparing(EffectId::name);
 
@@ -57,8 +60,14 @@ final class OutboxStore {
   private final Register<List<Long>> resumes;
 
   private final Supplier<Outbox.LostTime> lostTime;
+ private final BiPredicate<String, Position> mayHaveErasedData;
 
   OutboxStore(Staging staging, int partition, Supplier<Outbox.LostTime> lostTime) {
+    this(staging, partition, lostTime, (_, _) -> false);
+  }
+
+  OutboxStore(Staging staging, int partition, Supplier<Outbox.LostTime> lostTime, BiPredicate<String, Position> mayHaveErasedData) {
+    this.mayHaveErasedData = mayHaveErasedData;
     this.lostTime = lostTime;
     this.staging = staging;
     this.partition = partition;
@@ -182,9 +191,27 @@ final class OutboxStore {
   /** Copies an entry to where it does not expire. */
   void keepIfAnswered(Entry entry) {
     if (!entry.words.decisions().isEmpty() && !entry.listings.isEmpty()) {
-      answered.put(entry.id, entry);
+      answered.put(entry.id, isErased(entry) ? ErasedEntries.blankCopyOf(entry) : entry);
       entry.listings.forEach(listing -> answeredByRepair.add(listing.repair(), entry.id));
     }
+  }
+
+  private boolean isErased(Entry entry) {
+    return !ErasedEntries.isBlank(entry) && mayHaveErasedData.test(entry.key, entry.position());
+  }
+
+  /** Blanks some of the copies whose keys are erased. Returns where to go on, or null at the end. */
+  byte @Nullable [] forgetErased(byte @Nullable [] from) {
+    char tag = Tables.OutboxListings.ANSWERED;
+    return answered.visitPage(
+        from == null ? new byte[] {(byte) tag} : from,
+        new byte[] {(byte) (tag + 1)},
+        COPIES_PER_STEP,
+        found -> {
+          if (isErased(found.value())) {
+            answered.put(found.value().id, ErasedEntries.blankCopyOf(found.value()));
+          }
+        });
   }
 
   /** A page of a repair's effects that people have answered, and whose actions have expired. */

@@ -1,5 +1,6 @@
 package dev.unpick.core.live;
 
+import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.partition.ErasedKeys;
 import dev.unpick.core.partition.Parts;
@@ -29,6 +30,7 @@ public final class Eraser {
   private final Repairs repairs;
   private final Lookups lookups;
   private final Runner runner;
+ private final Outbox outbox;
 
   /** It goes round the queue, since a repair may hold some keys for long. */
   private @Nullable String reached;
@@ -36,7 +38,13 @@ public final class Eraser {
   private boolean isResting;
   private long lookedAt;
 
-  public Eraser(Parts parts, Repairs repairs, Lookups lookups, Runner runner) {
+  /** Whether the outbox is due a pass over what it keeps for ever, and how far that has got. */
+  private boolean isPassDue = true;
+
+  private byte @Nullable [] passingFrom;
+
+  public Eraser(Parts parts, Repairs repairs, Lookups lookups, Runner runner, Outbox outbox) {
+ this.outbox = outbox;
     this.parts = parts;
     this.repairs = repairs;
     this.lookups = lookups;
@@ -84,10 +92,9 @@ public final class Eraser {
             new Program.Erase(rows),
             List.of());
     if (runner.run(task, lookups.new Reader(_ -> {}), now) instanceof Runner.Committed(var done)) {
-      boolean isRead = !parts.readers().tables(parts.service().service().tables().size()).isEmpty();
-      long clock = done.position().clock();
-      erased.erased(
-          name, done, isLast, isRead ? Readers.keptUntil(clock) : clock, repairs.isOpen());
+isPassDue = true;
+ passingFrom = null;
+ erased.erased(name, done, isLast, repairs.isOpen());
       return isLast;
     }
     return true;
@@ -103,8 +110,15 @@ public final class Eraser {
     if (erased.any() && now - parts.clock().read() > IDLE_MICROS) {
       parts.clock().tick(now); // Otherwise an idle cluster's history would not expire.
     }
-    if (sweptBefore != lookedAt && !erased.clear(sweptBefore, now)) {
-      lookedAt = sweptBefore;
+    if (!erased.any()) {
+      return;
+    }
+    long goneBefore = Math.min(sweptBefore, parts.staging().store().oldestOnDisk());
+    if (isPassDue) {
+      passingFrom = outbox.views().forgetErased(passingFrom);
+      isPassDue = passingFrom != null;
+    } else if (goneBefore != lookedAt && !erased.clear(goneBefore, now)) {
+      lookedAt = goneBefore;
     }
   }
 }

@@ -81,6 +81,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   private final Backlog questions;
   private final ChangeLog changes;
   private final Commands commands;
+ private final ReadSets readSets;
 
   public Partition(Parts parts, long now) {
     this.parts = parts;
@@ -126,7 +127,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
             parts.staging(),
             requests,
             coordinatorClient::requestVerdict);
-    eraser = new Eraser(parts, repairs, lookups, runner);
+    eraser = new Eraser(parts, repairs, lookups, runner, outbox);
     sweeper =
         new Sweeper(
             parts.staging(),
@@ -140,7 +141,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
             parts.settings().retention());
     startupQueue = new StartupQueue(parts.post());
     codeWatch = new CodeWatch(parts, coordinatorClient::requestVerdict);
-    var readSets = new ReadSets(parts.staging());
+    readSets = new ReadSets(parts.staging());
     changes = new ChangeLog(parts.staging(), parts.erased());
     parts.rows().onRepaired(changes::repaired);
     queries = new Queries(parts, repairs, outbox, changes, coordinatorClient::isBlocked);
@@ -300,6 +301,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
     eraser.tick(
         Math.min(sweeper.swept(), reported == null ? Long.MAX_VALUE : reported.swept()), now);
     changes.tick(now);
+ readSets.tick(now);
     codeWatch.tick(repairs.standing().lastDone(), now);
     if (!repairs.isBounding()) {
       sweeper.tick(coordinatorClient.expiredBefore());
@@ -416,6 +418,11 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   @Override
   public boolean isErased(String key, Position action) {
     return parts.erased().hides(key, action);
+  }
+
+  @Override
+  public boolean mayHaveErasedData(String key, Position action) {
+    return isErased(key, action) || parts.erased().mayHaveRowsOf(action);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.unpick.core.partition;
 
+import java.util.function.LongUnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.core.control.Lineage;
@@ -49,6 +50,10 @@ public final class ErasedKeys {
   private static final int MARKS_PER_TICK = 1024;
 
   private final boolean isAttached;
+
+  /** For work on a key at a clock value: the last whose expiry its traces wait for. */
+  private final LongUnaryOperator tracesUntil;
+
   private final StateTable<String, Mark> marks;
 
   /** The names whose rows have yet to be deleted. */
@@ -86,7 +91,13 @@ public final class ErasedKeys {
     static final Mark NONE = new Mark(List.of(), 0, List.of(), false);
   }
 
+  /** For reading a copy of a store. */
   public ErasedKeys(Staging staging, boolean isAttached) {
+    this(staging, isAttached, clock -> clock);
+  }
+
+  ErasedKeys(Staging staging, boolean isAttached, LongUnaryOperator tracesUntil) {
+    this.tracesUntil = tracesUntil;
     this.isAttached = isAttached;
     marks = staging.table(Spaces.META, Tables.Meta.ERASED_KEYS, ErasedKeys::keyOf, MARK);
     queue =
@@ -248,13 +259,9 @@ public final class ErasedKeys {
         && !(again && requireNonNull(marks.get(RowRef.partitionKey(key))).repeated);
   }
 
-  /**
-   * An erasure has deleted some of a name's rows, or the last.
-   *
-   * @param keptUntil something has its name until this clock value has expired
-   */
-  public void erased(
-      String name, Action erasure, boolean isLast, long keptUntil, boolean amidRepair) {
+  /** An erasure has deleted some of a name's rows, or the last. */
+  public void erased(String name, Action erasure, boolean isLast, boolean amidRepair) {
+    long keptUntil = tracesUntil.applyAsLong(erasure.position().clock());
     Mark old = requireNonNull(marks.get(name));
     if (isLast) {
       queue.put(name, null);
@@ -329,6 +336,11 @@ public final class ErasedKeys {
     return !erasure.isBefore(new Position(position.clock(), position.issuer(), ""));
   }
 
+  /** Whether an attached database's transaction may have touched a row that is erased. */
+  public boolean mayHaveRowsOf(Position transaction) {
+    return isAttached && live.get().stream().anyMatch(it -> transaction.clock() <= lastCopyOf(it));
+  }
+
   /** A repair has drafted a key's actions from a position on. Returns the erasures after that. */
   public List<Position> drafted(String key, Position from) {
     if (isAttached && any()) {
@@ -366,7 +378,7 @@ public final class ErasedKeys {
                   it.left(),
                   it.rows(),
                   it.rowless(),
-                  Math.max(keptAt, it.lastCopy()),
+                  Math.max(tracesUntil.applyAsLong(keptAt), it.lastCopy()),
                   0,
                   it.notes()));
     }

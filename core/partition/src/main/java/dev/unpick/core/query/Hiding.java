@@ -1,5 +1,11 @@
 package dev.unpick.core.query;
 
+import com.fasterxml.jackson.core.JsonPointer;
+import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.Limits;
+import dev.unpick.model.view.Blanks;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.decision.CitedAnswers;
@@ -29,18 +35,17 @@ import org.jspecify.annotations.Nullable;
  * when, so that counts add up and decisions can be answered.
  */
 final class Hiding {
-  static final String ERASED = "(erased)";
+  static final String ERASED = Blanks.ERASED;
 
-  /** The members of the views that can have an application's data. */
-  private static final Set<String> TEXTS =
-      Set.of("key", "reference", "answer", "detail", "note", "because");
+  /** A partition that is slow to hear of an order shows its rows until then. */
+  private static final long HEARING_MICROS = TimeUnit.DAYS.toMicros(1);
 
-  private static final Set<String> VALUES =
-      Set.of("input", "before", "after", "fields", "payload", "sent", "right");
+  private static final long RECEIPT_MICROS = TimeUnit.MICROSECONDS.convert(Limits.RECEIPT_LIFETIME);
 
   private final Evidence evidence;
   private final ErasedKeys erased;
-  private boolean changed;
+  private final List<Query.Mention> mentions = new ArrayList<>();
+ private boolean changed;
 
   Hiding(Evidence evidence) {
     this.evidence = evidence;
@@ -51,15 +56,13 @@ final class Hiding {
     boolean showsRows =
         reply instanceof Query.Rows
             || reply instanceof Query.ChangesUnder
-            || reply instanceof Query.Versions
+            || reply instanceof Query.ErasedRows || reply instanceof Query.Versions
             || reply instanceof Query.Records;
     if (showsRows && evidence.parts.loss().awaitsBlocks()) {
       return Reply.refuse(
           Problem.UNAVAILABLE, "It has lost history, and has yet to hear what was erased");
     }
-    if (!erased.any()) {
-      return reply;
-    }
+    if (!erased.any() && !mayBeErased(evidence.horizon() - RECEIPT_MICROS)) { return reply; }
     return switch (reply) {
       case Query.Rows rows ->
           new Query.Rows(
@@ -77,23 +80,63 @@ final class Hiding {
           Query.Records _,
           Query.Items _ -> {
         JsonNode tree = Json.MAPPER.valueToTree(reply);
-        search(tree);
-        yield changed ? Json.MAPPER.convertValue(tree, Reply.class) : reply;
+        search(tree, "");
+        Reply shown = changed ? Json.MAPPER.convertValue(tree, Reply.class) : reply;
+        yield mentions.isEmpty() ? shown : new Query.Mentioning(shown, mentions);
       }
       default -> reply;
     };
   }
 
-  private void search(JsonNode node) {
+  /** Whether any partition may have erased what was read at a clock value. */
+  private boolean mayBeErased(long readAt) {
+    return erased.witnessed() != 0 && readAt < erased.witnessed() + HEARING_MICROS;
+  }
+
+  /** Those of this partition's rows that are erased. An answer's row stands for its action. */
+  Query.ErasedRows find(List<Query.RowAt> rows) {
+    return new Query.ErasedRows(erased.any() ? rows.stream().filter(this::isErased).toList() : List.of());
+  }
+
+  private boolean isErased(Query.RowAt read) {
+    return read.row().table() == RowRef.ANSWERS
+        ? keysAt(read.point()) != null
+        : erased.hides(erased.nameOf(read.row()), read.point());
+  }
+
+  private void search(JsonNode node, String pointer) {
     ActionId id = subjectOf(node);
-    Predicate<String> keys =
-        id == null || id.partition() != evidence.parts.id() ? null : keysAt(id.position());
-    if (keys != null) {
-      changed = true;
-      blank(node, keys);
-    } else if (id == null) {
-      node.forEach(this::search);
+    if (id == null) {
+      node.properties().forEach(it -> search(it.getValue(), pointer + JsonPointer.empty().appendProperty(it.getKey())));
+      for (int index = 0; node.isArray() && index < node.size(); index++) {
+        search(node.get(index), pointer + "/" + index);
+      }
+    } else if (id.partition() == evidence.parts.id()) {
+      Predicate<String> keys = keysAt(id.position());
+      if (keys != null) {
+        changed = true;
+        Blanks.blank(node, keys);
+      }
+      mentionReads(id.position(), pointer);
     }
+  }
+
+  /** Notes the rows of other keys that an item's action has looked up or cited. */
+  private void mentionReads(Position position, String pointer) {
+    Revised revised = evidence.anywhere(position);
+    if (revised == null) {
+      return;
+    }
+    Stream.concat(Stream.of(revised.action().run()), revised.revisions().stream().map(Revision::run))
+        .flatMap(run -> run.reads().remotes().stream())
+        .filter(read -> read.row().table() != RowRef.ANSWERS && mayBeErased(read.point().clock()))
+        .map(read -> new Query.Mention(pointer, new Query.RowAt(read.partition(), read.row(), read.point()), shownKey(read.partition(), read.row())))
+        .distinct()
+        .forEach(mentions::add);
+  }
+
+  private String shownKey(int partition, RowRef row) {
+    return evidence.words.isAttached(partition, row) ? CellTable.Page.parse(row.key()).row().key() : row.key();
   }
 
   /** The action that an item is about. */
@@ -119,7 +162,7 @@ final class Hiding {
             .flatMap(Hiding::rowsOf)
             .filter(row -> evidence.words.isAttached(evidence.parts.id(), row))
             .filter(row -> erased.hides(erased.nameOf(row), position))
-            .map(row -> CellTable.Page.parse(row.key()).row().key())
+            .map(row -> shownKey(evidence.parts.id(), row))
             .collect(Collectors.toSet());
     return keys.isEmpty() ? null : keys::contains;
   }
@@ -127,37 +170,5 @@ final class Hiding {
   private static Stream<RowRef> rowsOf(Run run) {
     return Stream.concat(
         run.writes().stream().map(Write::row), run.reads().rows().stream().map(Reads.Local::row));
-  }
-
-  private static void blank(JsonNode node, Predicate<String> keys) {
-    if (!(node instanceof ObjectNode item)) {
-      node.forEach(each -> blank(each, keys));
-      return;
-    }
-    if (item.path("table").isTextual() && !keys.test(item.path("key").asText())) {
-      return;
-    }
-    for (var member : item.properties()) {
-      String name = member.getKey();
-      JsonNode value = member.getValue();
-      if (name.equals("key") && item.path("table").asText().endsWith(CitedAnswers.TABLE)) {
-        continue; // It is an action's id.
-      }
-      if (name.equals("note") && value.asText().startsWith("Waits for ")) {
-        continue; // The outbox's own words, with nothing but ids.
-      }
-      if (TEXTS.contains(name) && value.isTextual() && !value.textValue().isEmpty()) {
-        member.setValue(item.textNode(ERASED));
-      } else if (VALUES.contains(name) && !value.isNull() && holdsData(item, name)) {
-        member.setValue(item.objectNode().put("erased", true));
-      } else if (!name.equals("clue")) { // That only leads a search on, and is not shown.
-        blank(value, keys);
-      }
-    }
-  }
-
-  /** A cost's sums stay, and a diff's input is a list of members. */
-  private static boolean holdsData(ObjectNode item, String name) {
-    return !item.has("currency") && !(name.equals("input") && item.has("cells"));
   }
 }

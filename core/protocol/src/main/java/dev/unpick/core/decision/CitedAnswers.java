@@ -1,5 +1,6 @@
 package dev.unpick.core.decision;
 
+import dev.unpick.model.view.Blanks;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CitedAnswers {
   /** Completes a service's name to that of the table which stands for its answers. */
-  public static final String TABLE = ".$answer";
+  public static final String TABLE = Blanks.ANSWERS;
 
   private static final String HASH = "hash";
 

@@ -1,5 +1,6 @@
 package dev.unpick.core.state;
 
+import org.jspecify.annotations.Nullable;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.ReadSetCommand;
@@ -34,6 +35,8 @@ public final class ReadSets {
   private static final long GAP_MICROS = TimeUnit.DAYS.toMicros(30);
 
   private static final long READ_MICROS = TimeUnit.MICROSECONDS.convert(Limits.RECEIPT_LIFETIME);
+
+  private static final long SWEEP_MICROS = TimeUnit.HOURS.toMicros(1);
 
   /** Each new task looks at this many others for expiry, so sweeping keeps up with any rate. */
   private static final int SWEPT_PER_TASK = 8;
@@ -93,6 +96,11 @@ public final class ReadSets {
 
   private final StateTable<String, Task> tasks;
   private final StateTable<Slot, Read> reads;
+
+  /** When the last pass over all tasks ended, and where the one that is under way goes on. */
+  private long sweptAt;
+
+  private byte @Nullable [] sweepingFrom;
 
   public ReadSets(Staging staging) {
     tasks = staging.table(Spaces.READ_SETS, Tables.ReadSets.TASKS, ReadSets::keyOf, Task.CODEC);
@@ -169,6 +177,38 @@ public final class ReadSets {
         tasks.scan(new byte[] {Tables.ReadSets.TASKS}, own, SWEPT_PER_TASK - others.size()));
     others.forEach(found -> expire(found.value(), now));
     return new Task(name, now, 0, 0, List.of());
+  }
+
+  /** Passes over all tasks each hour, since their reads have rows that may have been erased. */
+  public void tick(long now) {
+    if (sweepingFrom != null || Math.abs(now - sweptAt) >= SWEEP_MICROS) {
+      sweptAt = now;
+      sweepingFrom =
+          tasks.visitPage(
+              sweepingFrom == null ? new byte[] {Tables.ReadSets.TASKS} : sweepingFrom,
+              new byte[] {Tables.ReadSets.TASKS + 1},
+              SWEPT_PER_TASK,
+              found -> {
+                expire(found.value(), now);
+                dropOldReads(found.value().name, now);
+              });
+    }
+  }
+
+  /** A task that only reads is never idle, and never asked to read again. */
+  private void dropOldReads(String name, long now) {
+    Task task = tasks.get(name);
+    if (task == null) {
+      return;
+    }
+    List<Long> old =
+        readsOf(task).values().stream()
+            .filter(read -> !read.equals(Read.GAP) && now - read.micros() > 2 * READ_MICROS)
+            .map(Read::id)
+            .toList();
+    if (!old.isEmpty()) {
+      tasks.put(name, with(without(task, old), Read.GAP, task.usedMicros).marking(List.of()));
+    }
   }
 
   private void expire(Task task, long now) {
