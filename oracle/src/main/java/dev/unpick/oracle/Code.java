@@ -36,12 +36,12 @@ record Code(
 
   /** Runs it on what some reads tell, and otherwise on the world as it is. */
   Run run(String input, List<Reads> earlier) {
-    return execution(earlier).run(handler, input, null);
+    return subject.action().admit(execution(earlier).run(handler, input, null));
   }
 
   /** Makes a run again whose reads hold. Its verdict on its size stands. */
   Run repeat(Run standing) {
-    return execution(List.of()).run(handler, standing.input(), standing);
+    return subject.action().admit(execution(List.of()).run(handler, standing.input(), standing));
   }
 
   private Execution execution(List<Reads> earlier) {

@@ -81,7 +81,7 @@ final class RevisionScan {
                         .views()
                         .offshootsOf(repair, effect)
                         .forEach(it -> countEffect(it.id(), it));
-                    boolean isErased = erased.hides(entry.action().key(), id.position());
+                    boolean isErased = erased.hides(entry.action());
                     if (!isBorneOut(outbox.views(), effect, entry.current(), isErased)) {
                       unsupportedEffects.increment();
                     }

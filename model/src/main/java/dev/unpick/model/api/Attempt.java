@@ -1,5 +1,6 @@
 package dev.unpick.model.api;
 
+import dev.unpick.model.history.Era;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.model.Hashes;
 import java.util.List;
@@ -54,9 +55,17 @@ public record Attempt(
    *
    * @param inDoubtSinceMicros see {@link Command.Posting}
    * @param payer likewise
+   * @param era likewise
    */
-  public record Inside(int partition, String handler, long inDoubtSinceMicros, long payer)
-      implements Target {}
+  public record Inside(int partition, String handler, long inDoubtSinceMicros, long payer, Era era) implements Target {
+    public Inside(int partition, String handler, long inDoubtSinceMicros, long payer) {
+      this(partition, handler, inDoubtSinceMicros, payer, Era.FIRST);
+    }
+
+    public Inside in(Era other) {
+      return new Inside(partition, handler, inDoubtSinceMicros, payer, other);
+    }
+  }
 
   public boolean isRetry() {
     return number % (1 << COUNT_BITS) > 1;
@@ -70,7 +79,7 @@ public record Attempt(
             amends.isEmpty() ? effect.action().position().clock() : 0,
             amends,
             inside.inDoubtSinceMicros(),
-            inside.payer());
+            inside.payer(), inside.era());
     return new Command.Invoke(
         Caller.EFFECTS, key, inside.handler(), payload, List.of(), false, posting);
   }

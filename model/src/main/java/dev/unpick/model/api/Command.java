@@ -1,5 +1,6 @@
 package dev.unpick.model.api;
 
+import dev.unpick.model.history.Era;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
@@ -97,9 +98,9 @@ public sealed interface Command
    * @param amends the keys of the postings that it takes back
    * @param inDoubtSinceMicros the wall time since which an earlier attempt may have run, or 0
    * @param payer the repair that its handler's outside effects are charged to, or 0
+   * @param era its sender's
    */
-  record Posting(
-      ActionId sender, long clock, List<String> amends, long inDoubtSinceMicros, long payer) {}
+  record Posting(ActionId sender, long clock, List<String> amends, long inDoubtSinceMicros, long payer, Era era) {}
 
   /**
    * A direct edit.

@@ -1,5 +1,6 @@
 package dev.unpick.model.codec;
 
+import dev.unpick.model.history.Era;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Action;
@@ -18,7 +19,14 @@ import java.util.function.Function;
 
 /** The stored forms of actions and their revisions. */
 public final class HistoryCodec {
-  private static final int FORMAT = 1;
+  /** An action of releases up to 0.7.0, which recorded no era. */
+  private static final int WITHOUT_ERA = 1;
+
+  /** An action of {@link Era#FIRST}, which takes no more bytes. */
+  private static final int OF_FIRST_ERA = 2;
+
+  /** Its era follows, and whether it is erased. */
+  private static final int WITH_ERA = 3;
 
   /** A log begins with this, where the single verdict of value format 2 has its partition. */
   private static final int LOG = 0;
@@ -76,8 +84,12 @@ public final class HistoryCodec {
   private HistoryCodec() {}
 
   private static void writeAction(Encoder out, Action action) {
-    out.number(FORMAT)
-        .position(action.position())
+    if (action.erased() || (action.era().isRecorded() && !action.era().equals(Era.FIRST))) {
+      Era.CODEC.writer().accept(out.number(WITH_ERA).flag(action.erased()), action.era());
+    } else {
+      out.number(action.era().isRecorded() ? OF_FIRST_ERA : WITHOUT_ERA);
+    }
+    out.position(action.position())
         .signed(action.position().clock() - action.wallMicros());
     writeOrigin(out, action.origin());
     out.text(action.key()).text(action.handler()).number(action.version());
@@ -94,7 +106,14 @@ public final class HistoryCodec {
   }
 
   private static Action readAction(Decoder in, Function<Decoder, Run> run) {
-    Position position = in.expectFormat("action", FORMAT).position();
+    int format = in.format("action", WITHOUT_ERA, WITH_ERA);
+    boolean erased = format == WITH_ERA && in.flag();
+    Era era = switch (format) {
+      case WITHOUT_ERA -> Era.UNRECORDED;
+      case OF_FIRST_ERA -> Era.FIRST;
+      default -> Era.CODEC.reader().apply(in);
+    };
+    Position position = in.position();
     return new Action(
         position,
         position.clock() - in.signed(),
@@ -102,7 +121,7 @@ public final class HistoryCodec {
         in.text(),
         in.text(),
         in.count(),
-        run.apply(in));
+        run.apply(in), era, erased);
   }
 
   private static void writeOrigin(Encoder out, Origin origin) {

@@ -15,6 +15,9 @@ import java.util.stream.Stream;
  * @param version 0 if no handler took it
  * @param run how it first ran; {@link Run#CANCELLED} for a call that exists only in a replay, and
  *     for one that a repair withdrew before it ran
+ * @param era as it was recorded. Use {@link #rootEra}
+ * @param erased its request came before its key's erasure, and it runs after that. It loses its
+ *     writes
  */
 public record Action(
     Position position,
@@ -22,8 +25,7 @@ public record Action(
     Origin origin,
     String key,
     String handler,
-    int version,
-    Run run) {
+    int version, Run run, Era era, boolean erased) {
   /** The built-in handler of direct edits. Its input is an {@link EditInput}. */
   public static final String EDIT = "$edit";
 
@@ -36,17 +38,39 @@ public record Action(
   /** The input of an erasure that leaves no row under its key, whatever a repair has put there. */
   public static final String WHOLE_KEY = "{\"whole\":true}";
 
+  public Action(Position position, long wallMicros, Origin origin, String key, String handler, int version, Run run) {
+    this(position, wallMicros, origin, key, handler, version, run, Era.UNRECORDED, false);
+  }
+
+  /** The era of the request at its root, which it hands on to its calls, results and postings. */
+  public Era rootEra() {
+    return era.isRecorded() ? era : era.orThatOf(Objects.requireNonNullElse(origin.cause(), position));
+  }
+
+  public Action in(Era otherEra) {
+    return new Action(position, wallMicros, origin, key, handler, version, run, otherEra, erased);
+  }
+
+  public Action asErased() {
+    return new Action(position, wallMicros, origin, key, handler, version, run, era, true);
+  }
+
+  /** What counts of a run of this action. */
+  public Run admit(Run made) {
+    return erased ? made.withWrites(List.of()) : made;
+  }
+
   public boolean isErasure() {
     return handler.equals(ERASE);
   }
 
   public Action with(Run other) {
-    return new Action(position, wallMicros, origin, key, handler, version, other);
+    return new Action(position, wallMicros, origin, key, handler, version, other, era, erased);
   }
 
   /** The same action, run by another version of its handler. */
   public Action at(int otherVersion) {
-    return new Action(position, wallMicros, origin, key, handler, otherVersion, run);
+    return new Action(position, wallMicros, origin, key, handler, otherVersion, run, era, erased);
   }
 
   /** Whether a run of it is a failure that no client hears of. */
@@ -81,9 +105,9 @@ public record Action(
     return Stream.concat(Stream.of(position.name()), aliases().stream());
   }
 
-  /** Whether it or an ancestor has had another place, which a scout's guess at it cannot know. */
+  /** Whether it has what a scout's guess at it cannot know: another place, or an erasure. */
   public boolean isKnownElsewhere() {
-    return hasMoved() || !aliases().isEmpty();
+    return hasMoved() || !aliases().isEmpty() || erased || (!position.isLive() && !era.equals(Era.FIRST));
   }
 
   /** The clock value whose release it runs. A call that has moved keeps its own. */
@@ -123,7 +147,7 @@ public record Action(
             former.home(),
             call.posted() || former.isPosted(),
             call.ancestry());
-    return new Action(position, former.wallMicros, moved, key, handler, former.version, run);
+    return new Action(position, former.wallMicros, moved, key, handler, former.version, run, era, erased || former.erased);
   }
 
   /** What {@code Context.random} returns. It does not depend on where a call lands. */

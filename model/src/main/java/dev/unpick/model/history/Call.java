@@ -75,7 +75,6 @@ public record Call(
         new Origin.Called(source, parent, name, index, depth, target, null, posted, ancestry),
         key,
         handler,
-        0,
-        Run.CANCELLED);
+        0, Run.CANCELLED, Era.FIRST, false);
   }
 }

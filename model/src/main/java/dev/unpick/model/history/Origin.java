@@ -9,6 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Why an action ran. */
 public sealed interface Origin {
+  /** The action that has led to it: its caller, or an effect's sender. Null for a client's. */
+  default @Nullable Position cause() {
+    return switch (this) {
+      case Request request -> request.sender == null ? null : request.sender.position();
+      case Called call -> call.parent;
+      case Result result -> result.action;
+    };
+  }
+
   /**
    * A client asked.
    *

@@ -173,9 +173,13 @@ final class Erasures {
     return next == all.size() ? null : partOf(all.get(next), partition);
   }
 
-  long takenBy(int partition) {
+  /** No stamp, while it is not known whether the partition lacks an order. */
+ long takenBy(int partition) {
     Lineage.Footing footing = heard.get(partition);
-    return footing == null ? 0 : footing.erasure();
+    if (footing == null) {
+ return stamps.containsKey(partition) ? Long.MAX_VALUE : 0;
+}
+ return footing.erasure();
   }
 
   long purges() {

@@ -329,12 +329,11 @@ final class Dispatcher {
     if (!operation.lookingUp && operation.step != Operation.Step.CORRECT) {
       entry.doubts.sendsAnew();
     }
-    host.dispatch(
-        new Attempt(
+    Attempt.Target target = lanes.target(kind, operation.payload(), inDoubtSince, entry.payer());
+ host.dispatch( new Attempt(
             entry.id,
             operation.latestAttempt(),
-            operation.lookingUp ? Attempt.Verb.LOOK_UP : verb,
-            lanes.target(kind, operation.payload(), inDoubtSince, entry.payer()),
+            operation.lookingUp ? Attempt.Verb.LOOK_UP : verb, target instanceof Attempt.Inside inside ? inside.in(host.eraOf(entry.position())) : target,
             kind.name(),
             entry.key(settings.cluster(), operation.number),
             operation.subject.reference(),

@@ -1,5 +1,6 @@
 package dev.unpick.core.outbox;
 
+import dev.unpick.model.history.Era;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.history.Origin;
@@ -36,6 +37,11 @@ public interface OutboxHost {
   /** Whether an action's effects may have something that is erased. */
   default boolean mayHaveErasedData(String key, Position action) {
     return isErased(key, action);
+  }
+
+  /** The era of the request at an action's root. */
+  default Era eraOf(Position action) {
+    return Era.FIRST;
   }
 
   /** Hands an attempt to its connector once the open batch is committed. */

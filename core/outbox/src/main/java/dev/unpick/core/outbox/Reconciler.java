@@ -162,7 +162,7 @@ final class Reconciler {
 
   /** The same for a change that is only drafted. */
   boolean isErased(Action action, Run.Effect effect) {
-    if (!host.isErased(action.key(), action.position())) {
+    if (!action.erased() && !host.isErased(action.key(), action.position())) {
       return false;
     }
     Kinds.Declared declared = kinds.toSend(action.position(), effect);

@@ -72,7 +72,10 @@ public final class Eraser {
 
   /** Returns false if it has only run out of room. */
   private boolean erase(String name, Quota room, long now) {
-    boolean isAttached = Attached.is(parts.service().service());
+    if (erased.dropIfServed(name)) {
+ return true;
+}
+ boolean isAttached = Attached.is(parts.service().service());
     var rows = new ArrayList<RowRef>();
     boolean isLast = true;
     if (isAttached) {

@@ -162,7 +162,7 @@ final class Intake {
     if (posting == null || taker == null) {
       return null;
     }
-    Runner.Task task = task(origin, invoke, taker).chargedTo(posting.payer());
+    Runner.Task task = task(origin, invoke, taker).postedAs(posting);
     for (String key : posting.amends()) {
       Revised amended = postedUnder(key);
       if (amended != null && amended.isChangedByHand()) {

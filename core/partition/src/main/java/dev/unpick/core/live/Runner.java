@@ -1,5 +1,8 @@
 package dev.unpick.core.live;
 
+import dev.unpick.model.api.Command;
+import dev.unpick.model.Position;
+import dev.unpick.model.history.Era;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
@@ -37,6 +40,12 @@ public final class Runner {
   static final Refused NO_TURN =
       new Refused(Problem.OVERLOADED, "This node is saving another large action");
 
+  private static final Refused MAY_BE_ERASED =
+      new Refused(
+          Problem.FORBIDDEN,
+          "Its key has been erased, and history was lost since, so this may repeat a request from"
+              + " before the erasure. If it is new, send it with a dated idempotency key, or none");
+
   private final Parts parts;
   private final Repairs repairs;
   private final Outbox outbox;
@@ -50,6 +59,7 @@ public final class Runner {
    * @param amended it is a call with an amendment that is not final yet
    * @param again see {@link Delivery#again}
    * @param late see {@link Delivery#late}
+   * @param era that of the action that has led to it, if one has
    */
   record Task(
       Origin origin,
@@ -62,8 +72,7 @@ public final class Runner {
       boolean amended,
       boolean again,
       boolean late,
-      long payer,
-      int account) {
+      long payer, int account, Era era) {
     Task(
         Origin origin,
         String key,
@@ -72,31 +81,27 @@ public final class Runner {
         String input,
         Program program,
         List<Receipt> receipts) {
-      this(origin, key, handler, version, input, program, receipts, false, false, false, 0, 0);
+      this(origin, key, handler, version, input, program, receipts, false, false, false, 0, 0, Era.UNRECORDED);
     }
 
     Task onceMore() {
       return new Task(
-          origin, key, handler, version, input, program, receipts, amended, true, late, payer,
-          account);
+          origin, key, handler, version, input, program, receipts, amended, true, late, payer, account, era);
     }
 
     Task belated() {
       return new Task(
-          origin, key, handler, version, input, program, receipts, amended, again, true, payer,
-          account);
+          origin, key, handler, version, input, program, receipts, amended, again, true, payer, account, era);
     }
 
-    Task chargedTo(long repair) {
+    Task postedAs(Command.Posting posting) {
       return new Task(
-          origin, key, handler, version, input, program, receipts, amended, again, late, repair,
-          account);
+          origin, key, handler, version, input, program, receipts, amended, again, late, posting.payer(), account, posting.era());
     }
 
     Task running(Program other) {
       return new Task(
-          origin, key, handler, version, input, other, receipts, amended, again, late, payer,
-          account);
+          origin, key, handler, version, input, other, receipts, amended, again, late, payer, account, era);
     }
   }
 
@@ -142,21 +147,25 @@ public final class Runner {
       return new Refused(
           Problem.UNAVAILABLE, "Its handler is being checked for a cache. Try again");
     }
-    if (task.origin instanceof Origin.Request
-        && parts.erased().holdsUp(task.key, task.again)
-        && !(task.program instanceof Program.Erase)) {
+    Position cause = task.origin.cause();
+    Era era = cause == null ? parts.erased().era() : task.era.orThatOf(cause);
+    if (parts.erased().holdsUp(task.key, era) && !(task.program instanceof Program.Erase)) {
       return new Refused(Problem.UNAVAILABLE, "Its key is being erased. Try again");
     }
+    if (task.again
+        && task.origin instanceof Origin.Request request
+        && cause == null
+        && parts.erased().mayUndoAnErasure(task.key, request.idempotencyKey())) {
+      return MAY_BE_ERASED;
+    }
     var position = parts.history().positionAt(parts.clock().tick(now));
-    var header =
-        new Action(
+    var header = parts.erased().placed(new Action(
             position,
             parts.timestamps().next(micros),
             task.origin,
             task.key,
             task.handler,
-            task.version,
-            Run.CANCELLED);
+            task.version, Run.CANCELLED, era, false));
     reader.beginAttempt();
     var live = new LiveSource(parts, reader);
     Run run;
@@ -299,7 +308,6 @@ public final class Runner {
       Reruns.note(parts, action);
     }
     LateCalls.note(parts, action);
-    parts.erased().ran(action, task.again);
     return action;
   }
 }

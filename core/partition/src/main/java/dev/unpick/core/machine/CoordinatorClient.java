@@ -231,7 +231,7 @@ final class CoordinatorClient {
       reportAgain();
       return;
     }
-    parts.erased().witness(mandate.lastErasure());
+    parts.erased().witness(mandate);
     if (!directive.version().replaces(obeyed.get()) || directive.leader() != recovery.tenure()) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.unpick.core.machine;
 
+import dev.unpick.model.history.Era;
 import dev.unpick.core.GossipPeers;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
@@ -417,7 +418,16 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
 
   @Override
   public boolean isErased(String key, Position action) {
-    return parts.erased().hides(key, action);
+    return parts.erased().hides(key, action, parts.history()::get);
+  }
+
+  @Override
+  public Era eraOf(Position action) {
+    if (parts.erased().era().equals(Era.FIRST)) {
+      return Era.FIRST; // No action here has a later era than its partition.
+    }
+    Revised stored = parts.history().get(action);
+    return stored == null ? Era.UNRECORDED.orThatOf(action) : stored.action().rootEra();
   }
 
   @Override
@@ -437,7 +447,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   @Override
   public void runResult(
       Origin.Result origin, String key, String handler, String input, boolean again, long payer) {
-    inbox.add(new Delivery(origin, key, handler, input).againIf(again).chargedTo(payer));
+    inbox.add(new Delivery(origin, key, handler, input, eraOf(origin.action())).againIf(again).chargedTo(payer));
   }
 
   @Override

@@ -1,6 +1,10 @@
 package dev.unpick.core.partition;
 
 import java.util.function.LongUnaryOperator;
+import java.util.function.Function;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.api.DatedKeys;
+import dev.unpick.model.history.Era;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.core.control.Lineage;
@@ -42,10 +46,12 @@ public final class ErasedKeys {
               out.list(it.stamps, Encoder::number)
                   .number(it.served)
                   .list(it.erasures, Encoder::position)
-                  .flag(it.repeated),
+                  .flag(it.repeated)
+                  .position(it.lastLate),
           in ->
               new Mark(
-                  in.list(Decoder::number), in.count(), in.list(Decoder::position), in.flag()));
+                  in.list(Decoder::number), in.count(), in.list(Decoder::position), in.flag(),
+                  in.hasMore() ? in.position() : Position.START));
 
   private static final int MARKS_PER_TICK = 1024;
 
@@ -86,9 +92,14 @@ public final class ErasedKeys {
    * @param served how many of those have had its rows deleted
    * @param erasures the actions that left it without a row
    * @param repeated whether the last order was given before a loss, and taken after it
+   * @param lastLate the last action that is {@linkplain Action#erased erased} though it came later
    */
-  private record Mark(List<Long> stamps, int served, List<Position> erasures, boolean repeated) {
-    static final Mark NONE = new Mark(List.of(), 0, List.of(), false);
+  private record Mark(List<Long> stamps, int served, List<Position> erasures, boolean repeated, Position lastLate) {
+    static final Mark NONE = new Mark(List.of(), 0, List.of(), false, Position.START);
+
+    Mark with(List<Long> otherStamps, int otherServed) {
+      return new Mark(otherStamps, otherServed, erasures, repeated, lastLate);
+    }
   }
 
   /** For reading a copy of a store. */
@@ -141,9 +152,9 @@ public final class ErasedKeys {
   }
 
   /** Call it only once the coordinator has seen the last, in case it has lost that one. */
-  public void witness(long stamp) {
-    if (stamp > witnessed.get()) {
-      witnessed.set(stamp);
+  public void witness(Lineage.Mandate mandate) {
+    // A mandate that answers a report from before a loss may leave out an order for this partition.
+    if (mandate.lastErasure() > witnessed.get() && mandate.erasureAfter() == taken.get()) { witnessed.set(mandate.lastErasure());
     }
   }
 
@@ -224,7 +235,7 @@ public final class ErasedKeys {
 
   private void mark(String name, long stamp, boolean repeated) {
     Mark old = Objects.requireNonNullElse(marks.get(name), Mark.NONE);
-    marks.put(name, new Mark(plus(old.stamps, stamp), old.served, old.erasures, repeated));
+    marks.put(name, new Mark(plus(old.stamps, stamp), old.served, old.erasures, repeated, old.lastLate));
     enqueue(name);
   }
 
@@ -253,10 +264,39 @@ public final class ErasedKeys {
     return hasQueue && queue.get(RowRef.partitionKey(rowKey)) != null;
   }
 
-  /** Whether a request has to wait for that. One that will be erased too need not. */
-  public boolean holdsUp(String key, boolean again) {
-    return isQueued(key)
-        && !(again && requireNonNull(marks.get(RowRef.partitionKey(key))).repeated);
+  /** The era of a request that runs here now. */
+  public Era era() {
+    return Era.after(Math.max(taken.get(), witnessed.get()));
+  }
+
+  /**
+   * Whether an action has to wait, since an order that came before its request may yet delete what
+   * it would write: one that has not arrived here, or whose turn has not come.
+   */
+  public boolean holdsUp(String key, Era era) {
+    if (era.isAfter(era())) {
+      return true;
+    }
+    Mark mark = isQueued(key) ? marks.get(RowRef.partitionKey(key)) : null;
+    return mark != null && !era.precedes(mark.stamps.get(Math.min(mark.served, mark.stamps.size() - 1)), Position.END);
+  }
+
+  /**
+   * Whether a request that may have run in a lost history may have run there before its key's
+   * erasure. Only the date in its idempotency key can show that it did not.
+   */
+  public boolean mayUndoAnErasure(String key, String idempotencyKey) {
+    Mark mark = any() ? marks.get(key) : null;
+    return mark != null && mark.repeated && DatedKeys.microsOf(idempotencyKey) <= mark.stamps.getLast();
+  }
+
+  /** Whether a queued name has had its rows deleted for all its orders. It leaves the queue then. */
+  public boolean dropIfServed(String name) {
+    Mark mark = requireNonNull(marks.get(name));
+    if (mark.served == mark.stamps.size()) {
+      queue.put(name, null); // Release 0.7.0 queued a key again after a late action.
+    }
+    return mark.served == mark.stamps.size();
   }
 
   /** An erasure has deleted some of a name's rows, or the last. */
@@ -266,7 +306,7 @@ public final class ErasedKeys {
     if (isLast) {
       queue.put(name, null);
       List<Position> erasures = plus(old.erasures, erasure.position());
-      marks.put(name, new Mark(old.stamps, old.stamps.size(), erasures, old.repeated));
+      marks.put(name, new Mark(old.stamps, old.stamps.size(), erasures, old.repeated, old.lastLate));
     }
     int rows = isAttached ? 0 : erasure.run().writes().size();
     for (long stamp : old.stamps) {
@@ -293,23 +333,22 @@ public final class ErasedKeys {
   }
 
   /**
-   * Erases a key again if a live action belongs before its erasure: it was on its way then, or it
-   * had run in a history that is lost.
+   * Takes an action that has just been given its position, live or in a replay. If an erasure of
+   * its key lies between that and its request, it is returned as {@linkplain Action#erased erased}.
    */
-  public void ran(Action action, boolean again) {
-    if (!any() || (action.origin() instanceof Origin.Request && !again)) {
-      return;
+  public Action placed(Action action) {
+    Mark mark = any() && action.origin().cause() != null ? marks.get(action.key()) : null;
+    if (mark == null || mark.served == 0) {
+      return action;
     }
-    long sent =
-        switch (action.origin()) {
-          case Origin.Request _ -> Long.MAX_VALUE;
-          case Origin.Called call -> call.parent().clock();
-          case Origin.Result result -> result.action().clock();
-        };
-    Mark mark = marks.get(action.key());
-    if (mark != null && (sent < mark.stamps.getLast() || (again && mark.repeated))) {
-      enqueue(action.key());
+    Position erasure = mark.erasures.getLast();
+    if (action.position().isBefore(erasure) || !action.rootEra().precedes(mark.stamps.get(mark.served - 1), erasure)) {
+      return action;
     }
+    Position last = Position.max(mark.lastLate, action.position());
+    marks.put(action.key(), new Mark(mark.stamps, mark.served, mark.erasures, mark.repeated, last));
+    mark.stamps.forEach(stamp -> keptUntil(stamp, last.clock()));
+    return action.asErased();
   }
 
   /** What is erased as one: a partition key, or a row of an attached database. */
@@ -341,6 +380,20 @@ public final class ErasedKeys {
     return isAttached && live.get().stream().anyMatch(it -> transaction.clock() <= lastCopyOf(it));
   }
 
+  /** Whether the action at a position is erased, which one that came late is too. */
+  public boolean hides(String key, Position action, Function<Position, @Nullable Revised> records) {
+    if (hides(key, action)) {
+      return true;
+    }
+    Mark mark = any() ? marks.get(key) : null;
+    Revised late = mark == null || mark.lastLate.isBefore(action) ? null : records.apply(action);
+    return late != null && late.action().erased();
+  }
+
+  public boolean hides(Action action) {
+    return action.erased() || hides(action.key(), action.position());
+  }
+
   /** A repair has drafted a key's actions from a position on. Returns the erasures after that. */
   public List<Position> drafted(String key, Position from) {
     if (isAttached && any()) {
@@ -351,7 +404,7 @@ public final class ErasedKeys {
       return List.of();
     }
     List<Position> later = mark.erasures.stream().filter(from::isBefore).toList();
-    if (!later.isEmpty()) {
+    if (!later.isEmpty() || !mark.lastLate.isBefore(from)) {
       expose(mark.stamps);
     }
     return later;
@@ -369,19 +422,13 @@ public final class ErasedKeys {
 
   /** An epoch has closed, and its blocks expire with the history of this clock value. */
   public void blocksKept(long keptAt) {
-    for (long stamp : exposed.get()) {
-      update(
-          stamp,
-          it ->
-              new Progress(
-                  stamp,
-                  it.left(),
-                  it.rows(),
-                  it.rowless(),
-                  Math.max(tracesUntil.applyAsLong(keptAt), it.lastCopy()),
-                  0,
-                  it.notes()));
-    }
+    exposed.get().forEach(stamp -> keptUntil(stamp, keptAt));
+  }
+
+  private void keptUntil(long stamp, long clock) {
+    update(
+        stamp,
+        it -> new Progress(stamp, it.left(), it.rows(), it.rowless(), Math.max(tracesUntil.applyAsLong(clock), it.lastCopy()), 0, it.notes()));
   }
 
   public void epochsClosed() {
@@ -427,7 +474,7 @@ public final class ErasedKeys {
     List<Long> rest = without(old.stamps, stamps);
     if (rest.size() < old.stamps.size()) {
       marks.put(
-          name, rest.isEmpty() ? null : new Mark(rest, rest.size(), old.erasures, old.repeated));
+          name, rest.isEmpty() ? null : old.with(rest, rest.size()));
     }
   }
 

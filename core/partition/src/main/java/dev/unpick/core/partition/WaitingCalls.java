@@ -133,7 +133,7 @@ public final class WaitingCalls {
             sent.again(),
             sent.late(),
             repair,
-            sent.account()));
+            sent.account(), sent.era()));
   }
 
   public void removeFirst(Delivery.Lane lane) {

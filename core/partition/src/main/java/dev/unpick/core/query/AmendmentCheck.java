@@ -88,7 +88,7 @@ final class AmendmentCheck {
       return Ruling.Verdict.cancel(id);
     }
     Action action = stored.action();
-    if (parts.erased().hides(action.key(), id.position())) {
+    if (parts.erased().hides(action)) {
       throw new IllegalArgumentException(id + " is erased, so it can only be undone");
     }
     String offered = stored.offered();

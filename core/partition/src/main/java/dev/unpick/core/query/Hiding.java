@@ -154,7 +154,7 @@ final class Hiding {
   /** Null if nothing of an action is erased. A transaction's other rows are still shown. */
   private @Nullable Predicate<String> keysAt(Position position) {
     Revised revised = evidence.anywhere(position);
-    if (revised == null || erased.hides(revised.action().key(), position)) {
+    if (revised == null || erased.hides(revised.action())) {
       return revised == null ? null : _ -> true;
     }
     Set<String> keys =

@@ -48,7 +48,7 @@ public record Lapses(Parts parts) {
     return key.lookingAt()
         && (Attached.is(parts.service().service())
             ? parts.erased().any()
-            : parts.erased().hides(key.group(1), action));
+            : parts.erased().hides(key.group(1), action, parts.history()::get));
   }
 
   private String describe(Position position) {

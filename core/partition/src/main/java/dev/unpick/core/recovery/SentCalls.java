@@ -65,7 +65,7 @@ public final class SentCalls {
             parts.catalog().targetOf(call),
             null,
             parent.isPosted());
-    return new Delivery(origin, call.key(), call.handler(), call.input());
+    return new Delivery(origin, call.key(), call.handler(), call.input(), parent.rootEra());
   }
 
   private static boolean precedes(Position parent, Call call, Delivery next) {

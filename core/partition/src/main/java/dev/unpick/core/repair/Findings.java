@@ -179,7 +179,7 @@ final class Findings {
             call.wasSentLive() ? scouting.hopsTo(parent.position()) + 1 : parent.depthOfCalls(),
             parts.calls().lastPacketTo(target),
             parent.isPosted(),
-            Ancestry.of(call, parent)));
+            Ancestry.of(call, parent), parent.rootEra()));
     tallies.countMessage(target);
   }
 

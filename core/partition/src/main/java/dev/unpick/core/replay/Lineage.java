@@ -183,7 +183,6 @@ final class Lineage {
                         read.values(),
                         false))
             .toList();
-    return place(run)
-        .withReads(run.input(), new Reads(reads.rows(), reads.guards(), reads.scans(), remotes));
+    return place(action.admit(run)).withReads(run.input(), new Reads(reads.rows(), reads.guards(), reads.scans(), remotes));
   }
 }

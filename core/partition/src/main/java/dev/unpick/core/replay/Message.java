@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.model.history.Era;
 import dev.unpick.core.history.Schema;
 import dev.unpick.core.link.Posting;
 import dev.unpick.model.Cells;
@@ -33,6 +34,7 @@ public sealed interface Message {
    *     led to it
    * @param callPackets once the receiver has this many packets of calls, it has all earlier calls
    * @param posted see {@link Origin.Called#posted}
+   * @param era the caller's
    */
   record CallChange(
       Position position,
@@ -42,8 +44,7 @@ public sealed interface Message {
       int depth,
       long callPackets,
       boolean posted,
-      @Nullable Ancestry ancestry)
-      implements Message {
+      @Nullable Ancestry ancestry, Era era) implements Message {
     /** Null if the call is withdrawn. */
     public @Nullable String input() {
       return withdrawn ? null : call.input();
@@ -123,8 +124,10 @@ public sealed interface Message {
     out.position(message.position());
     switch (message) {
       case CallChange m -> {
-        RunCodec.writeCall(
-            out.number(m.ancestry != null ? 11 : m.posted ? 10 : 0).number(m.wallMicros), m.call);
+        if (m.era.isRecorded()) {
+ Era.CODEC.writer().accept(out.number(12), m.era);
+}
+ RunCodec.writeCall( out.number(m.ancestry != null ? 11 : m.posted ? 10 : 0).number(m.wallMicros), m.call);
         out.flag(m.withdrawn).number(m.depth).number(m.callPackets);
         if (m.ancestry != null) {
           HistoryCodec.ANCESTRY.writer().accept(out.flag(m.posted), m.ancestry);
@@ -154,7 +157,9 @@ public sealed interface Message {
 
   private static Message read(Decoder in) {
     Position position = in.position();
-    int tag = in.count();
+ int first = in.count();
+ Era era = first == 12 ? Era.CODEC.reader().apply(in) : Era.UNRECORDED;
+ int tag = era.isRecorded() ? in.count() : first;
     return switch (tag) {
       case 0, 10, 11 ->
           new CallChange(
@@ -165,7 +170,7 @@ public sealed interface Message {
               in.count(),
               in.number(),
               tag == 11 ? in.flag() : tag == 10,
-              tag == 11 ? HistoryCodec.ANCESTRY.reader().apply(in) : null);
+              tag == 11 ? HistoryCodec.ANCESTRY.reader().apply(in) : null, era);
       case 1 ->
           new Notice(position, in.row(), in.count(), in.position(), in.optional(Decoder::value));
       case 2 -> new Ask(position, in.row(), in.mask(), in.position());

@@ -1,5 +1,6 @@
 package dev.unpick.core.partition;
 
+import dev.unpick.model.history.Era;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.link.Delivery;
@@ -51,11 +52,11 @@ final class WaitingCallsTest {
     waiting.correct(waiting.first(call.lane()), "2", 0);
 
     assertThat(waiting.first(call.lane()).delivery())
-        .isEqualTo(new Delivery(call.origin(), "a", "post", "2", true, false, 0, 0));
+        .isEqualTo(new Delivery(call.origin(), "a", "post", "2", true, false, 0, 0, Era.FIRST));
   }
 
   private static Delivery call(String key, String input) {
     return new Delivery(
-        new Origin.Called(1, Position.live(1, 1), input, 0, 0, 0, null), key, "post", input);
+        new Origin.Called(1, Position.live(1, 1), input, 0, 0, 0, null), key, "post", input, Era.FIRST);
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.core.link;
 
+import dev.unpick.model.history.Era;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
@@ -19,6 +20,9 @@ import java.util.Objects;
 public record Posting(Position ran, long answer, Command.Invoke request) {
   public static final Codec<Posting> CODEC = new Codec<>(Posting::write, Posting::read);
 
+  /** In place of the sender's partition: the era comes first. Releases up to 0.7.0 had none. */
+  private static final int WITH_ERA = 0;
+
   private static void write(Encoder out, Posting posting) {
     Command.Invoke request = posting.request;
     Command.Posting about = Objects.requireNonNull(request.posting());
@@ -26,8 +30,9 @@ public record Posting(Position ran, long answer, Command.Invoke request) {
         .fixed(posting.answer)
         .text(request.idempotencyKey())
         .text(request.handler())
-        .text(request.input())
-        .number(about.sender().partition())
+        .text(request.input());
+    Era.CODEC.writer().accept(out.number(WITH_ERA), about.era());
+    out.number(about.sender().partition())
         .position(about.sender().position())
         .number(about.clock())
         .list(about.amends(), Encoder::text);
@@ -44,11 +49,13 @@ public record Posting(Position ran, long answer, Command.Invoke request) {
             in.text(),
             List.of(),
             false,
-            new Command.Posting(
-                new ActionId(in.count(), in.position()),
-                in.number(),
-                in.list(Decoder::text),
-                0,
-                0)));
+            readAbout(in)));
+  }
+
+  private static Command.Posting readAbout(Decoder in) {
+    int first = in.count();
+    Era era = first == WITH_ERA ? Era.CODEC.reader().apply(in) : Era.UNRECORDED;
+    var sender = new ActionId(first == WITH_ERA ? in.count() : first, in.position());
+    return new Command.Posting(sender, in.number(), in.list(Decoder::text), 0, 0, era);
   }
 }
