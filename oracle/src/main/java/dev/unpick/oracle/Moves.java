@@ -157,7 +157,7 @@ final class Moves {
                         it.values(),
                         it.cited()))
             .toList();
-    return here.admit(run).withReads(
-        run.input(), new Reads(reads.rows(), reads.guards(), reads.scans(), lookUps));
+    return here.admit(run)
+        .withReads(run.input(), new Reads(reads.rows(), reads.guards(), reads.scans(), lookUps));
   }
 }

@@ -69,7 +69,8 @@ class ErasedIsHiddenTest {
     unpick.erase(List.of("shop"), ANN);
     assertThat(allAbout(citing)).contains("plain").doesNotContain("secret");
     unpick.as("owner").insert(ORDERS, ANN + "/1", Map.of("state", "new life"));
-    assertThat(Json.write(shop.inspect().action(readAndWrite(ANN + "/1", "c")))).contains("new life");
+    assertThat(Json.write(shop.inspect().action(readAndWrite(ANN + "/1", "c"))))
+        .contains("new life");
     shop.partition("shop", ANN).stop(0);
     assertThat(Json.write(shop.inspect().action(citing))).doesNotContain("secret");
   }
@@ -97,11 +98,15 @@ class ErasedIsHiddenTest {
         .receivers()
         .behave(
             LABEL,
-            it -> it.verb() == Attempt.Verb.VOID ? Outcome.refused("Gone") : Outcome.done("{\"code\":\"c\"}"));
+            it ->
+                it.verb() == Attempt.Verb.VOID
+                    ? Outcome.refused("Gone")
+                    : Outcome.done("{\"code\":\"c\"}"));
     unpick.as("bot").call(SHIP, new Order(ANN, "secret-1", "secret street", 0));
     long repair = unpick.revoke("bot").id();
     var group = shop.inspect().decisionGroups(DecisionFilter.OPEN).getFirst();
-    shop.inspect().decide(DecisionOrder.ofGroup("leave", "Collected", group.id()).asSeen(group.seen()));
+    shop.inspect()
+        .decide(DecisionOrder.ofGroup("leave", "Collected", group.id()).asSeen(group.seen()));
     unpick.settle();
 
     unpick.advanceTo(unpick.erase(EVERYWHERE, ANN).goneMicros());

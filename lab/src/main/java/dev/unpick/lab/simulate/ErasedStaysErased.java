@@ -7,6 +7,8 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.ErasureCommand;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
@@ -32,8 +34,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Every order to erase that was taken is carried out, also after a restore. From then on no commit
- * gives the key a row, unless it has a later action. No step of a repair leaves for its earlier
- * actions, and their records show nothing of it.
+ * gives the key a row, unless it has a later request's action: see {@link LaterWritesStand}. No
+ * step of a repair leaves for its earlier actions, and their records show nothing of it.
  */
 final class ErasedStaysErased implements Checker {
   private final MemoryCluster cluster;
@@ -41,6 +43,7 @@ final class ErasedStaysErased implements Checker {
   private final Replicas replicas;
   private final PrivacyDesk desk;
   private final Repairs repairs;
+  private final LaterWritesStand laterWrites;
   private final Map<Key, NavigableSet<Position>> erasures = new HashMap<>();
 
   /** The latest of any other action, in any history. */
@@ -65,11 +68,25 @@ final class ErasedStaysErased implements Checker {
     this.inspector = inspector;
     this.replicas = replicas;
     this.desk = desk;
- desk.goBy(this::wasErased);
+    laterWrites = new LaterWritesStand(partition -> replicas.stores().get(partition - 1));
+    desk.goBy(this::wasErased);
+  }
+
+  @Override
+  public void answered(Exchange exchange) {
+    if (exchange.reply() instanceof Reply.Refused refusal
+        && refusal.problem() == Problem.FORBIDDEN) {
+      String sent = exchange.command().toString();
+      require(
+          desk.hasNamedAnyIn(
+              cluster.catalog().ofPartition(exchange.partition()).name(), sent::contains),
+          () -> "Nobody has erased the key of " + exchange);
+    }
   }
 
   @Override
   public void committed(int partition, Batch batch) {
+    laterWrites.committed(partition, batch);
     batch.records().forEach(it -> note(partition, HistoryCodec.ACTION.decode(it.bytes())));
     for (Batch.Put put : batch.puts()) {
       if (put.space() == Spaces.REVISED && put.value() != null) {
@@ -91,7 +108,7 @@ final class ErasedStaysErased implements Checker {
   private void note(int partition, Action action) {
     var key = new Key(partition, action.key());
     if (!action.isErasure()) {
-      latest.merge(key, action.position(), Position::max);
+      latest.merge(key, action.erased() ? Position.START : action.position(), Position::max);
       actions.put(new ActionId(partition, action.position()), action);
     } else if (action.run().input().equals(Action.WHOLE_KEY)) {
       erasures.computeIfAbsent(key, _ -> new TreeSet<>()).add(action.position());
@@ -107,9 +124,11 @@ final class ErasedStaysErased implements Checker {
   boolean wasErased(ActionId id) {
     Action action = actions.get(id);
     return action != null
-        && id.position()
-            .isBefore(
-                everErased.getOrDefault(new Key(id.partition(), action.key()), Position.START));
+        && (action.erased()
+            || id.position()
+                .isBefore(
+                    everErased.getOrDefault(
+                        new Key(id.partition(), action.key()), Position.START)));
   }
 
   /** Only what may have left before may be repeated, and a live action's own request be made. */
@@ -119,7 +138,7 @@ final class ErasedStaysErased implements Checker {
     if (attempted.add(attempt.key())
         && action != null
         && attempt.target() instanceof Attempt.Outside
-        && isErased(new Key(id.partition(), action.key()), id.position())) {
+        && (action.erased() || isErased(new Key(id.partition(), action.key()), id.position()))) {
       require(
           attempt.verb() != Attempt.Verb.VOID
               && attempt.amends().isEmpty()
@@ -143,6 +162,9 @@ final class ErasedStaysErased implements Checker {
     Map<String, Erasure> shown = new HashMap<>();
     inspector.erasures(Long.MAX_VALUE, Integer.MAX_VALUE).forEach(it -> shown.put(it.reason(), it));
     checkLost(shown.values());
+    if (!shown.isEmpty()) {
+      replicas.stores().forEach(store -> laterWrites.note(Replicas.history(store).values()));
+    }
     for (ErasureCommand.Erase order : desk.taken()) {
       Erasure erasure = shown.get(order.author().reason());
       require(
@@ -179,9 +201,18 @@ final class ErasedStaysErased implements Checker {
     if (cluster.timeline().now() - Timeline.START_MICROS > TimeUnit.DAYS.toMicros(1)) {
       return; // Some may have expired.
     }
-    Replicas.history(replicas.stores().get(key.partition - 1)).values().stream()
+    List<Revised> own =
+        Replicas.history(replicas.stores().get(key.partition - 1)).values().stream()
+            .filter(it -> it.action().key().equals(key.name))
+            .toList();
+    List<Long> stamps =
+        desk.stampsOf(cluster.catalog().ofPartition(key.partition).name(), key.name);
+    if (!stamps.isEmpty()) {
+      laterWrites.check(stamps, own);
+    }
+    own.reversed().stream()
         .map(Revised::action)
-        .filter(it -> it.key().equals(key.name) && isErased(key, it.position()))
+        .filter(it -> it.erased() || isErased(key, it.position()))
         .limit(3)
         .map(it -> Json.write(inspector.action(new ActionId(key.partition, it.position()))))
         .forEach(it -> require(!it.contains('"' + key.name), () -> key + " is shown in " + it));

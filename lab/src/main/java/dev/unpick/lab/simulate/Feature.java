@@ -1,6 +1,7 @@
 package dev.unpick.lab.simulate;
 
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -204,8 +205,12 @@ enum Feature {
 
   /** The features of one more run, in which keys are erased, most often amid losses or outages. */
   static Set<Feature> withErasures(Set<Feature> drawn, Dice dice) {
-    Set<Feature> more = EnumSet.of(ERASURES, DELETES, EFFECTS, REINSTATEMENT);
+    Set<Feature> more = EnumSet.of(ERASURES, CALLS, DELETES, EFFECTS, REINSTATEMENT);
     more.addAll(drawn);
+    if (dice.percent(50)) {
+      // Calls and results come late, and no clock tells whether they are.
+      more.addAll(List.of(CLOCK_SKEW, CRASHES, FLAKY_RECEIVERS));
+    }
     return switch (dice.below(8)) {
       case 0, 1, 2 -> withLosses(more, dice);
       case 3 -> withLongOutages(more, dice);

@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Promise 5. A sound request is refused only for a reason that holds: a repair is being applied,
- * its principal is revoked, what it cites may be stale, or its handler comes with a deployment.
+ * its principal is revoked, what it cites may be stale, its handler comes with a deployment, or it
+ * may repeat a lost request of an erased key.
  */
 final class LiveWritesContinue implements Checker {
   /** How long a partition may take to hear that a repair is over, faults included. */
@@ -56,6 +57,8 @@ final class LiveWritesContinue implements Checker {
           (repairs.anyIsLost() && write.caller().isAmong(everNamed::contains))
               || repairs.views().stream()
                   .anyMatch(view -> RevokedAgentsAreBlocked.names(view, write.caller()));
+      // ErasedStaysErased checks that its key was erased.
+      case FORBIDDEN -> losses.any() && refusal.detail().contains("has been erased");
       case NOT_FOUND ->
           write instanceof Command.Invoke invoke
               && firstRelease.ofPartition(exchange.partition()).latest(invoke.handler()) == null;

@@ -1,7 +1,6 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.model.ActionId;
-import java.util.function.Predicate;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.ErasureCommand;
@@ -9,10 +8,11 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Somebody who erases a few keys at random moments, and repeats each order until it is taken. */
 final class PrivacyDesk {
@@ -22,9 +22,12 @@ final class PrivacyDesk {
   private final Dice dice;
   private final MemoryCluster cluster;
   private final List<ErasureCommand.Erase> taken = new ArrayList<>();
-  
+
   private Predicate<ActionId> isErased = _ -> false;
- private int count;
+  private final Map<Long, ErasureCommand.Erase> byStamp = new TreeMap<>();
+  private final List<ErasureCommand.Erase> sent = new ArrayList<>();
+  private boolean hasForgotten;
+  private int count;
   private int waiting;
 
   PrivacyDesk(Dice dice, MemoryCluster cluster) {
@@ -63,7 +66,8 @@ final class PrivacyDesk {
   }
 
   private void send(ErasureCommand.Erase order) {
-    
+    sent.add(order);
+
     cluster
         .coordinator()
         .submit(
@@ -74,8 +78,9 @@ final class PrivacyDesk {
                 return;
               }
               waiting--;
-              if (reply instanceof Reply.Erasures) {
+              if (reply instanceof Reply.Erasures given) {
                 taken.add(order);
+                byStamp.put(given.orders().getFirst().stamp(), order);
               }
             });
   }
@@ -83,6 +88,24 @@ final class PrivacyDesk {
   /** The coordinator has lost the end of its log, so these may be lost with it. */
   void forgetOrders() {
     taken.clear();
+    hasForgotten = true;
+  }
+
+  boolean hasNamedAnyIn(String service, Predicate<String> key) {
+    return sent.stream()
+        .anyMatch(it -> it.places().contains(service) && it.keys().stream().anyMatch(key));
+  }
+
+  /** Those of the orders that name a key, oldest first. Empty if some may be unknown. */
+  List<Long> stampsOf(String service, String key) {
+    return byStamp.entrySet().stream()
+        .filter(
+            it ->
+                !hasForgotten
+                    && it.getValue().places().contains(service)
+                    && it.getValue().keys().contains(key))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   List<ErasureCommand.Erase> taken() {

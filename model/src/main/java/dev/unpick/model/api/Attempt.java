@@ -1,8 +1,8 @@
 package dev.unpick.model.api;
 
-import dev.unpick.model.history.Era;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.model.Hashes;
+import dev.unpick.model.history.Era;
 import java.util.List;
 
 /**
@@ -57,7 +57,8 @@ public record Attempt(
    * @param payer likewise
    * @param era likewise
    */
-  public record Inside(int partition, String handler, long inDoubtSinceMicros, long payer, Era era) implements Target {
+  public record Inside(int partition, String handler, long inDoubtSinceMicros, long payer, Era era)
+      implements Target {
     public Inside(int partition, String handler, long inDoubtSinceMicros, long payer) {
       this(partition, handler, inDoubtSinceMicros, payer, Era.FIRST);
     }
@@ -79,7 +80,8 @@ public record Attempt(
             amends.isEmpty() ? effect.action().position().clock() : 0,
             amends,
             inside.inDoubtSinceMicros(),
-            inside.payer(), inside.era());
+            inside.payer(),
+            inside.era());
     return new Command.Invoke(
         Caller.EFFECTS, key, inside.handler(), payload, List.of(), false, posting);
   }

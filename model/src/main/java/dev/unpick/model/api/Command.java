@@ -1,11 +1,11 @@
 package dev.unpick.model.api;
 
-import dev.unpick.model.history.Era;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Era;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.view.Paging;
 import java.util.List;
@@ -100,7 +100,13 @@ public sealed interface Command
    * @param payer the repair that its handler's outside effects are charged to, or 0
    * @param era its sender's
    */
-  record Posting(ActionId sender, long clock, List<String> amends, long inDoubtSinceMicros, long payer, Era era) {}
+  record Posting(
+      ActionId sender,
+      long clock,
+      List<String> amends,
+      long inDoubtSinceMicros,
+      long payer,
+      Era era) {}
 
   /**
    * A direct edit.

@@ -1,11 +1,11 @@
 package dev.unpick.model.codec;
 
-import dev.unpick.model.history.Era;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Ancestry;
 import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Era;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
@@ -89,8 +89,7 @@ public final class HistoryCodec {
     } else {
       out.number(action.era().isRecorded() ? OF_FIRST_ERA : WITHOUT_ERA);
     }
-    out.position(action.position())
-        .signed(action.position().clock() - action.wallMicros());
+    out.position(action.position()).signed(action.position().clock() - action.wallMicros());
     writeOrigin(out, action.origin());
     out.text(action.key()).text(action.handler()).number(action.version());
     RunCodec.write(out, action.run());
@@ -108,11 +107,12 @@ public final class HistoryCodec {
   private static Action readAction(Decoder in, Function<Decoder, Run> run) {
     int format = in.format("action", WITHOUT_ERA, WITH_ERA);
     boolean erased = format == WITH_ERA && in.flag();
-    Era era = switch (format) {
-      case WITHOUT_ERA -> Era.UNRECORDED;
-      case OF_FIRST_ERA -> Era.FIRST;
-      default -> Era.CODEC.reader().apply(in);
-    };
+    Era era =
+        switch (format) {
+          case WITHOUT_ERA -> Era.UNRECORDED;
+          case OF_FIRST_ERA -> Era.FIRST;
+          default -> Era.CODEC.reader().apply(in);
+        };
     Position position = in.position();
     return new Action(
         position,
@@ -121,7 +121,9 @@ public final class HistoryCodec {
         in.text(),
         in.text(),
         in.count(),
-        run.apply(in), era, erased);
+        run.apply(in),
+        era,
+        erased);
   }
 
   private static void writeOrigin(Encoder out, Origin origin) {

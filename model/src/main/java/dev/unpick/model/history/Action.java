@@ -25,7 +25,10 @@ public record Action(
     Origin origin,
     String key,
     String handler,
-    int version, Run run, Era era, boolean erased) {
+    int version,
+    Run run,
+    Era era,
+    boolean erased) {
   /** The built-in handler of direct edits. Its input is an {@link EditInput}. */
   public static final String EDIT = "$edit";
 
@@ -38,13 +41,22 @@ public record Action(
   /** The input of an erasure that leaves no row under its key, whatever a repair has put there. */
   public static final String WHOLE_KEY = "{\"whole\":true}";
 
-  public Action(Position position, long wallMicros, Origin origin, String key, String handler, int version, Run run) {
+  public Action(
+      Position position,
+      long wallMicros,
+      Origin origin,
+      String key,
+      String handler,
+      int version,
+      Run run) {
     this(position, wallMicros, origin, key, handler, version, run, Era.UNRECORDED, false);
   }
 
   /** The era of the request at its root, which it hands on to its calls, results and postings. */
   public Era rootEra() {
-    return era.isRecorded() ? era : era.orThatOf(Objects.requireNonNullElse(origin.cause(), position));
+    return era.isRecorded()
+        ? era
+        : era.orThatOf(Objects.requireNonNullElse(origin.cause(), position));
   }
 
   public Action in(Era otherEra) {
@@ -107,7 +119,10 @@ public record Action(
 
   /** Whether it has what a scout's guess at it cannot know: another place, or an erasure. */
   public boolean isKnownElsewhere() {
-    return hasMoved() || !aliases().isEmpty() || erased || (!position.isLive() && !era.equals(Era.FIRST));
+    return hasMoved()
+        || !aliases().isEmpty()
+        || erased
+        || (!position.isLive() && !era.equals(Era.FIRST));
   }
 
   /** The clock value whose release it runs. A call that has moved keeps its own. */
@@ -147,7 +162,16 @@ public record Action(
             former.home(),
             call.posted() || former.isPosted(),
             call.ancestry());
-    return new Action(position, former.wallMicros, moved, key, handler, former.version, run, era, erased || former.erased);
+    return new Action(
+        position,
+        former.wallMicros,
+        moved,
+        key,
+        handler,
+        former.version,
+        run,
+        era,
+        erased || former.erased);
   }
 
   /** What {@code Context.random} returns. It does not depend on where a call lands. */

@@ -75,6 +75,9 @@ public record Call(
         new Origin.Called(source, parent, name, index, depth, target, null, posted, ancestry),
         key,
         handler,
-        0, Run.CANCELLED, Era.FIRST, false);
+        0,
+        Run.CANCELLED,
+        Era.FIRST,
+        false);
   }
 }

@@ -1,12 +1,12 @@
 package dev.unpick.model.history;
 
-import dev.unpick.model.view.Blanks;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
+import dev.unpick.model.view.Blanks;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -36,7 +36,9 @@ public interface Store extends StoreReader {
   /** How many records were ever appended. */
   long recordCount();
 
-  /** No file has a record below this clock value. An expired one stays until all in its file are. */
+  /**
+   * No file has a record below this clock value. An expired one stays until all in its file are.
+   */
   default long oldestOnDisk() {
     return Long.MAX_VALUE;
   }

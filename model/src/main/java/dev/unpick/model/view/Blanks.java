@@ -16,11 +16,13 @@ public final class Blanks {
   public static final String ANSWERS = ".$answer";
 
   /** The members of the views that can have an application's data. */
-  private static final Set<String> TEXTS = Set.of("key", "reference", "answer", "detail", "note", "because");
+  private static final Set<String> TEXTS =
+      Set.of("key", "reference", "answer", "detail", "note", "because");
 
   private static final Set<String> SENTENCES = Set.of("answer", "detail", "note", "because");
 
-  private static final Set<String> VALUES = Set.of("input", "before", "after", "fields", "payload", "sent", "right");
+  private static final Set<String> VALUES =
+      Set.of("input", "before", "after", "fields", "payload", "sent", "right");
 
   private Blanks() {}
 

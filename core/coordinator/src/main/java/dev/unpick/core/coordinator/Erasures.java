@@ -53,7 +53,7 @@ final class Erasures {
   private List<Order> retiring = List.of();
   private byte @Nullable [] blankingFrom;
   private long lookedAt;
- private long horizon;
+  private long horizon;
 
   private record PartId(long stamp, int partition) {
     byte[] key() {
@@ -174,12 +174,12 @@ final class Erasures {
   }
 
   /** No stamp, while it is not known whether the partition lacks an order. */
- long takenBy(int partition) {
+  long takenBy(int partition) {
     Lineage.Footing footing = heard.get(partition);
     if (footing == null) {
- return stamps.containsKey(partition) ? Long.MAX_VALUE : 0;
-}
- return footing.erasure();
+      return stamps.containsKey(partition) ? Long.MAX_VALUE : 0;
+    }
+    return footing.erasure();
   }
 
   long purges() {
@@ -247,7 +247,9 @@ final class Erasures {
   /** The same for an answer that asks no partition. The coordinator knows no action's key. */
   Ruling.Verdict shownUnasked(Ruling.Verdict verdict) {
     List<Long> own = stamps.getOrDefault(verdict.action().partition(), List.of());
-    return !own.isEmpty() && verdict.action().position().clock() < own.getLast() ? verdict.blanked() : verdict;
+    return !own.isEmpty() && verdict.action().position().clock() < own.getLast()
+        ? verdict.blanked()
+        : verdict;
   }
 
   private static @Nullable Long nullIfZero(long count) {

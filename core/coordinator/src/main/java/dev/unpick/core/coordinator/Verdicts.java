@@ -90,9 +90,7 @@ final class Verdicts {
         PAGES_BLANKED,
         found -> {
           List<Ruling.Verdict> page =
-              found.value().stream()
-                  .map(it -> isWanted.test(it) ? it.blanked() : it)
-                  .toList();
+              found.value().stream().map(it -> isWanted.test(it) ? it.blanked() : it).toList();
           if (!page.equals(found.value())) {
             var key = new Decoder(Staging.untagged(found.key()));
             pages.put(new PageKey(key.number(), Math.toIntExact(key.number())), page);

@@ -28,7 +28,8 @@ record ErasedReads(Catalog catalog, Leaders leaders) {
     Set<RowAt> erased =
         among(
             replies.stream()
-                .flatMap(it -> it instanceof Query.Mentioning some ? some.mentions().stream() : null)
+                .flatMap(
+                    it -> it instanceof Query.Mentioning some ? some.mentions().stream() : null)
                 .map(Mention::row)
                 .toList());
     return replies.stream()
@@ -71,7 +72,8 @@ record ErasedReads(Catalog catalog, Leaders leaders) {
   }
 
   private Reply hide(Query.Mentioning answer, Set<RowAt> erased) {
-    List<Mention> hidden = answer.mentions().stream().filter(it -> erased.contains(it.row())).toList();
+    List<Mention> hidden =
+        answer.mentions().stream().filter(it -> erased.contains(it.row())).toList();
     if (hidden.isEmpty()) {
       return answer.reply();
     }
@@ -85,7 +87,8 @@ record ErasedReads(Catalog catalog, Leaders leaders) {
 
   private static void hide(JsonNode node, String tablePrefix, String key) {
     if (node instanceof ObjectNode item && item.path("table").isTextual()) {
-      if (item.path("table").asText().startsWith(tablePrefix) && item.path("key").asText().equals(key)) {
+      if (item.path("table").asText().startsWith(tablePrefix)
+          && item.path("key").asText().equals(key)) {
         Blanks.blank(item, _ -> true);
       }
       return;

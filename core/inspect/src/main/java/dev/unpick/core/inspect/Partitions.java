@@ -1,7 +1,5 @@
 package dev.unpick.core.inspect;
 
-import dev.unpick.model.history.Ruling;
-import java.util.Set;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
@@ -16,10 +14,12 @@ import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -36,12 +36,12 @@ final class Partitions {
 
   final Catalog catalog;
   final ErasedReads erasedReads;
- private final Leaders leaders;
+  private final Leaders leaders;
 
   Partitions(Catalog catalog, Leaders leaders) {
     this.catalog = catalog;
     this.leaders = leaders;
- erasedReads = new ErasedReads(catalog, leaders);
+    erasedReads = new ErasedReads(catalog, leaders);
   }
 
   List<Integer> all() {
@@ -101,10 +101,19 @@ final class Partitions {
             new Command.ListVerdicts(repair, action, paging),
             Reply.Verdicts.class);
     Set<Query.RowAt> erased =
-        erasedReads.among(page.items().stream().map(Reply.Verdicts.Given::verdict).filter(Ruling.Verdict::hasData).map(it -> Query.RowAt.of(it.action())).toList());
+        erasedReads.among(
+            page.items().stream()
+                .map(Reply.Verdicts.Given::verdict)
+                .filter(Ruling.Verdict::hasData)
+                .map(it -> Query.RowAt.of(it.action()))
+                .toList());
     return new Page<>(
         page.items().stream()
-            .map(it -> erased.contains(Query.RowAt.of(it.verdict().action())) ? new Reply.Verdicts.Given(it.verdict().blanked(), it.order()) : it)
+            .map(
+                it ->
+                    erased.contains(Query.RowAt.of(it.verdict().action()))
+                        ? new Reply.Verdicts.Given(it.verdict().blanked(), it.order())
+                        : it)
             .toList(),
         page.next());
   }

@@ -330,10 +330,14 @@ final class Dispatcher {
       entry.doubts.sendsAnew();
     }
     Attempt.Target target = lanes.target(kind, operation.payload(), inDoubtSince, entry.payer());
- host.dispatch( new Attempt(
+    host.dispatch(
+        new Attempt(
             entry.id,
             operation.latestAttempt(),
-            operation.lookingUp ? Attempt.Verb.LOOK_UP : verb, target instanceof Attempt.Inside inside ? inside.in(host.eraOf(entry.position())) : target,
+            operation.lookingUp ? Attempt.Verb.LOOK_UP : verb,
+            target instanceof Attempt.Inside inside
+                ? inside.in(host.eraOf(entry.position()))
+                : target,
             kind.name(),
             entry.key(settings.cluster(), operation.number),
             operation.subject.reference(),

@@ -90,7 +90,9 @@ public final class EffectViews {
         .toList();
   }
 
-  /** Takes erased data out of what is listed for ever. Returns where to go on, or null at the end. */
+  /**
+   * Takes erased data out of what is listed for ever. Returns where to go on, or null at the end.
+   */
   public byte @Nullable [] forgetErased(byte @Nullable [] from) {
     return store.forgetErased(from);
   }

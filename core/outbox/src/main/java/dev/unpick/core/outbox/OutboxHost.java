@@ -1,8 +1,8 @@
 package dev.unpick.core.outbox;
 
-import dev.unpick.model.history.Era;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.history.Era;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;

@@ -1,6 +1,5 @@
 package dev.unpick.core.outbox;
 
-import java.util.function.BiPredicate;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,13 +60,17 @@ final class OutboxStore {
   private final Register<List<Long>> resumes;
 
   private final Supplier<Outbox.LostTime> lostTime;
- private final BiPredicate<String, Position> mayHaveErasedData;
+  private final BiPredicate<String, Position> mayHaveErasedData;
 
   OutboxStore(Staging staging, int partition, Supplier<Outbox.LostTime> lostTime) {
     this(staging, partition, lostTime, (_, _) -> false);
   }
 
-  OutboxStore(Staging staging, int partition, Supplier<Outbox.LostTime> lostTime, BiPredicate<String, Position> mayHaveErasedData) {
+  OutboxStore(
+      Staging staging,
+      int partition,
+      Supplier<Outbox.LostTime> lostTime,
+      BiPredicate<String, Position> mayHaveErasedData) {
     this.mayHaveErasedData = mayHaveErasedData;
     this.lostTime = lostTime;
     this.staging = staging;
@@ -200,7 +204,9 @@ final class OutboxStore {
     return !ErasedEntries.isBlank(entry) && mayHaveErasedData.test(entry.key, entry.position());
   }
 
-  /** Blanks some of the copies whose keys are erased. Returns where to go on, or null at the end. */
+  /**
+   * Blanks some of the copies whose keys are erased. Returns where to go on, or null at the end.
+   */
   byte @Nullable [] forgetErased(byte @Nullable [] from) {
     char tag = Tables.OutboxListings.ANSWERED;
     return answered.visitPage(

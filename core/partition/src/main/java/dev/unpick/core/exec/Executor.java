@@ -74,10 +74,10 @@ public final class Executor {
    * @throws Suspended if the source did
    */
   public Run run(Action action, String input, Program program, Source source) {
- return action.admit(execute(action, input, program, source));
-}
+    return action.admit(execute(action, input, program, source));
+  }
 
-private Run execute(Action action, String input, Program program, Source source) {
+  private Run execute(Action action, String input, Program program, Source source) {
     if (program instanceof Program.Erase erasure) {
       return Run.erasing(input, erasure.rows());
     }

@@ -1,10 +1,9 @@
 package dev.unpick.core.live;
 
-import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.exec.Program;
+import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.ErasedKeys;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.partition.Readers;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Quota;
@@ -30,7 +29,7 @@ public final class Eraser {
   private final Repairs repairs;
   private final Lookups lookups;
   private final Runner runner;
- private final Outbox outbox;
+  private final Outbox outbox;
 
   /** It goes round the queue, since a repair may hold some keys for long. */
   private @Nullable String reached;
@@ -44,7 +43,7 @@ public final class Eraser {
   private byte @Nullable [] passingFrom;
 
   public Eraser(Parts parts, Repairs repairs, Lookups lookups, Runner runner, Outbox outbox) {
- this.outbox = outbox;
+    this.outbox = outbox;
     this.parts = parts;
     this.repairs = repairs;
     this.lookups = lookups;
@@ -73,9 +72,9 @@ public final class Eraser {
   /** Returns false if it has only run out of room. */
   private boolean erase(String name, Quota room, long now) {
     if (erased.dropIfServed(name)) {
- return true;
-}
- boolean isAttached = Attached.is(parts.service().service());
+      return true;
+    }
+    boolean isAttached = Attached.is(parts.service().service());
     var rows = new ArrayList<RowRef>();
     boolean isLast = true;
     if (isAttached) {
@@ -95,9 +94,9 @@ public final class Eraser {
             new Program.Erase(rows),
             List.of());
     if (runner.run(task, lookups.new Reader(_ -> {}), now) instanceof Runner.Committed(var done)) {
-isPassDue = true;
- passingFrom = null;
- erased.erased(name, done, isLast, repairs.isOpen());
+      isPassDue = true;
+      passingFrom = null;
+      erased.erased(name, done, isLast, repairs.isOpen());
       return isLast;
     }
     return true;

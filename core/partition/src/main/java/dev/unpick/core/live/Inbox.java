@@ -370,8 +370,9 @@ public final class Inbox {
             delivery.again(),
             isLate(delivery, now),
             correction != null && corrected ? correction.repair() : delivery.payer(),
-            delivery.account(), delivery.era());
- long held = parts.staging().heldBytes();
+            delivery.account(),
+            delivery.era());
+    long held = parts.staging().heldBytes();
     Runner.Outcome outcome = runner.run(task, worker.reader, now);
     growth.add(parts.staging().heldBytes() - held);
     growth.endIf(parts.settings().overtime().getAsBoolean());

@@ -232,7 +232,8 @@ public final class Requests {
       // A posting to an erased key changes nothing there either way, and no retry could succeed.
       return new Reply.Done(id, "", null);
     }
-    boolean answers = task != null && task.program() instanceof Program.Handled<?> it && it.handler().answers();
+    boolean answers =
+        task != null && task.program() instanceof Program.Handled<?> it && it.handler().answers();
     if (run.isDone() && run.answer().isEmpty() && !arrival.isQuery() && !answers) {
       return new Reply.Done(id, "", null);
     }

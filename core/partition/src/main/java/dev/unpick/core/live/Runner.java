@@ -1,8 +1,5 @@
 package dev.unpick.core.live;
 
-import dev.unpick.model.api.Command;
-import dev.unpick.model.Position;
-import dev.unpick.model.history.Era;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
@@ -16,11 +13,14 @@ import dev.unpick.core.partition.Reruns;
 import dev.unpick.core.recovery.SentCalls;
 import dev.unpick.core.repair.Admission;
 import dev.unpick.core.repair.Repairs;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Era;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
@@ -72,7 +72,9 @@ public final class Runner {
       boolean amended,
       boolean again,
       boolean late,
-      long payer, int account, Era era) {
+      long payer,
+      int account,
+      Era era) {
     Task(
         Origin origin,
         String key,
@@ -81,27 +83,55 @@ public final class Runner {
         String input,
         Program program,
         List<Receipt> receipts) {
-      this(origin, key, handler, version, input, program, receipts, false, false, false, 0, 0, Era.UNRECORDED);
+      this(
+          origin,
+          key,
+          handler,
+          version,
+          input,
+          program,
+          receipts,
+          false,
+          false,
+          false,
+          0,
+          0,
+          Era.UNRECORDED);
     }
 
     Task onceMore() {
       return new Task(
-          origin, key, handler, version, input, program, receipts, amended, true, late, payer, account, era);
+          origin, key, handler, version, input, program, receipts, amended, true, late, payer,
+          account, era);
     }
 
     Task belated() {
       return new Task(
-          origin, key, handler, version, input, program, receipts, amended, again, true, payer, account, era);
+          origin, key, handler, version, input, program, receipts, amended, again, true, payer,
+          account, era);
     }
 
     Task postedAs(Command.Posting posting) {
       return new Task(
-          origin, key, handler, version, input, program, receipts, amended, again, late, posting.payer(), account, posting.era());
+          origin,
+          key,
+          handler,
+          version,
+          input,
+          program,
+          receipts,
+          amended,
+          again,
+          late,
+          posting.payer(),
+          account,
+          posting.era());
     }
 
     Task running(Program other) {
       return new Task(
-          origin, key, handler, version, input, other, receipts, amended, again, late, payer, account, era);
+          origin, key, handler, version, input, other, receipts, amended, again, late, payer,
+          account, era);
     }
   }
 
@@ -155,17 +185,26 @@ public final class Runner {
     if (task.again
         && task.origin instanceof Origin.Request request
         && cause == null
+        && task.program != null
+        && !task.program.isReadOnly()
         && parts.erased().mayUndoAnErasure(task.key, request.idempotencyKey())) {
       return MAY_BE_ERASED;
     }
     var position = parts.history().positionAt(parts.clock().tick(now));
-    var header = parts.erased().placed(new Action(
-            position,
-            parts.timestamps().next(micros),
-            task.origin,
-            task.key,
-            task.handler,
-            task.version, Run.CANCELLED, era, false));
+    var header =
+        parts
+            .erased()
+            .placed(
+                new Action(
+                    position,
+                    parts.timestamps().next(micros),
+                    task.origin,
+                    task.key,
+                    task.handler,
+                    task.version,
+                    Run.CANCELLED,
+                    era,
+                    false));
     reader.beginAttempt();
     var live = new LiveSource(parts, reader);
     Run run;

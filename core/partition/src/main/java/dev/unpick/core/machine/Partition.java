@@ -1,6 +1,5 @@
 package dev.unpick.core.machine;
 
-import dev.unpick.model.history.Era;
 import dev.unpick.core.GossipPeers;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
@@ -42,6 +41,7 @@ import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.attach.Attached;
+import dev.unpick.model.history.Era;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Revised;
@@ -82,7 +82,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   private final Backlog questions;
   private final ChangeLog changes;
   private final Commands commands;
- private final ReadSets readSets;
+  private final ReadSets readSets;
 
   public Partition(Parts parts, long now) {
     this.parts = parts;
@@ -302,7 +302,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
     eraser.tick(
         Math.min(sweeper.swept(), reported == null ? Long.MAX_VALUE : reported.swept()), now);
     changes.tick(now);
- readSets.tick(now);
+    readSets.tick(now);
     codeWatch.tick(repairs.standing().lastDone(), now);
     if (!repairs.isBounding()) {
       sweeper.tick(coordinatorClient.expiredBefore());
@@ -447,7 +447,10 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   @Override
   public void runResult(
       Origin.Result origin, String key, String handler, String input, boolean again, long payer) {
-    inbox.add(new Delivery(origin, key, handler, input, eraOf(origin.action())).againIf(again).chargedTo(payer));
+    inbox.add(
+        new Delivery(origin, key, handler, input, eraOf(origin.action()))
+            .againIf(again)
+            .chargedTo(payer));
   }
 
   @Override

@@ -1,10 +1,5 @@
 package dev.unpick.core.partition;
 
-import java.util.function.LongUnaryOperator;
-import java.util.function.Function;
-import dev.unpick.model.history.Revised;
-import dev.unpick.model.api.DatedKeys;
-import dev.unpick.model.history.Era;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.core.control.Lineage;
@@ -14,6 +9,7 @@ import dev.unpick.core.state.StateTable;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.ErasureCommand.Part;
 import dev.unpick.model.api.ErasureCommand.Progress;
 import dev.unpick.model.attach.Attached;
@@ -26,11 +22,14 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Era;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,10 @@ public final class ErasedKeys {
                   .position(it.lastLate),
           in ->
               new Mark(
-                  in.list(Decoder::number), in.count(), in.list(Decoder::position), in.flag(),
+                  in.list(Decoder::number),
+                  in.count(),
+                  in.list(Decoder::position),
+                  in.flag(),
                   in.hasMore() ? in.position() : Position.START));
 
   private static final int MARKS_PER_TICK = 1024;
@@ -94,7 +96,8 @@ public final class ErasedKeys {
    * @param repeated whether the last order was given before a loss, and taken after it
    * @param lastLate the last action that is {@linkplain Action#erased erased} though it came later
    */
-  private record Mark(List<Long> stamps, int served, List<Position> erasures, boolean repeated, Position lastLate) {
+  private record Mark(
+      List<Long> stamps, int served, List<Position> erasures, boolean repeated, Position lastLate) {
     static final Mark NONE = new Mark(List.of(), 0, List.of(), false, Position.START);
 
     Mark with(List<Long> otherStamps, int otherServed) {
@@ -154,7 +157,8 @@ public final class ErasedKeys {
   /** Call it only once the coordinator has seen the last, in case it has lost that one. */
   public void witness(Lineage.Mandate mandate) {
     // A mandate that answers a report from before a loss may leave out an order for this partition.
-    if (mandate.lastErasure() > witnessed.get() && mandate.erasureAfter() == taken.get()) { witnessed.set(mandate.lastErasure());
+    if (mandate.lastErasure() > witnessed.get() && mandate.erasureAfter() == taken.get()) {
+      witnessed.set(mandate.lastErasure());
     }
   }
 
@@ -235,7 +239,8 @@ public final class ErasedKeys {
 
   private void mark(String name, long stamp, boolean repeated) {
     Mark old = Objects.requireNonNullElse(marks.get(name), Mark.NONE);
-    marks.put(name, new Mark(plus(old.stamps, stamp), old.served, old.erasures, repeated, old.lastLate));
+    marks.put(
+        name, new Mark(plus(old.stamps, stamp), old.served, old.erasures, repeated, old.lastLate));
     enqueue(name);
   }
 
@@ -278,7 +283,9 @@ public final class ErasedKeys {
       return true;
     }
     Mark mark = isQueued(key) ? marks.get(RowRef.partitionKey(key)) : null;
-    return mark != null && !era.precedes(mark.stamps.get(Math.min(mark.served, mark.stamps.size() - 1)), Position.END);
+    return mark != null
+        && !era.precedes(
+            mark.stamps.get(Math.min(mark.served, mark.stamps.size() - 1)), Position.END);
   }
 
   /**
@@ -287,10 +294,14 @@ public final class ErasedKeys {
    */
   public boolean mayUndoAnErasure(String key, String idempotencyKey) {
     Mark mark = any() ? marks.get(key) : null;
-    return mark != null && mark.repeated && DatedKeys.microsOf(idempotencyKey) <= mark.stamps.getLast();
+    return mark != null
+        && mark.repeated
+        && DatedKeys.microsOf(idempotencyKey) <= mark.stamps.getLast();
   }
 
-  /** Whether a queued name has had its rows deleted for all its orders. It leaves the queue then. */
+  /**
+   * Whether a queued name has had its rows deleted for all its orders. It leaves the queue then.
+   */
   public boolean dropIfServed(String name) {
     Mark mark = requireNonNull(marks.get(name));
     if (mark.served == mark.stamps.size()) {
@@ -306,7 +317,8 @@ public final class ErasedKeys {
     if (isLast) {
       queue.put(name, null);
       List<Position> erasures = plus(old.erasures, erasure.position());
-      marks.put(name, new Mark(old.stamps, old.stamps.size(), erasures, old.repeated, old.lastLate));
+      marks.put(
+          name, new Mark(old.stamps, old.stamps.size(), erasures, old.repeated, old.lastLate));
     }
     int rows = isAttached ? 0 : erasure.run().writes().size();
     for (long stamp : old.stamps) {
@@ -342,7 +354,8 @@ public final class ErasedKeys {
       return action;
     }
     Position erasure = mark.erasures.getLast();
-    if (action.position().isBefore(erasure) || !action.rootEra().precedes(mark.stamps.get(mark.served - 1), erasure)) {
+    if (action.position().isBefore(erasure)
+        || !action.rootEra().precedes(mark.stamps.get(mark.served - 1), erasure)) {
       return action;
     }
     Position last = Position.max(mark.lastLate, action.position());
@@ -428,7 +441,15 @@ public final class ErasedKeys {
   private void keptUntil(long stamp, long clock) {
     update(
         stamp,
-        it -> new Progress(stamp, it.left(), it.rows(), it.rowless(), Math.max(tracesUntil.applyAsLong(clock), it.lastCopy()), 0, it.notes()));
+        it ->
+            new Progress(
+                stamp,
+                it.left(),
+                it.rows(),
+                it.rowless(),
+                Math.max(tracesUntil.applyAsLong(clock), it.lastCopy()),
+                0,
+                it.notes()));
   }
 
   public void epochsClosed() {
@@ -473,8 +494,7 @@ public final class ErasedKeys {
   private void unmark(String name, Mark old, List<Long> stamps) {
     List<Long> rest = without(old.stamps, stamps);
     if (rest.size() < old.stamps.size()) {
-      marks.put(
-          name, rest.isEmpty() ? null : old.with(rest, rest.size()));
+      marks.put(name, rest.isEmpty() ? null : old.with(rest, rest.size()));
     }
   }
 

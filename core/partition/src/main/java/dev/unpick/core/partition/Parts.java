@@ -66,7 +66,7 @@ public record Parts(
     var history = new History(id, staging, rows, counters);
     var tail = new LogTail(staging);
     var post = new Outputs(id);
- var readers = new Readers(staging, clock);
+    var readers = new Readers(staging, clock);
     var executor = new Executor(catalog, service, settings);
     return new Parts(
         id,
@@ -89,14 +89,20 @@ public record Parts(
         post,
         new Links<>(staging, Spaces.PACKETS, 0, post, Delivery.CODEC),
         new WaitingCalls(staging),
-        readers, new RuleCells(staging),
+        readers,
+        new RuleCells(staging),
         new RevocationLog(staging),
         new Coverage(staging, clock),
         new LastLoss(staging, clock.read()),
         new QuestionLists(staging, clock::read),
-        new ErasedKeys(staging, Attached.is(service.service()),
- // A row's readers are noted under its key, for longer than the history that they read.
- at -> readers.tables(service.service().tables().size()).isEmpty() ? at : Readers.keptUntil(at)),
+        new ErasedKeys(
+            staging,
+            Attached.is(service.service()),
+            // A row's readers are noted under its key, for longer than the history that they read.
+            at ->
+                readers.tables(service.service().tables().size()).isEmpty()
+                    ? at
+                    : Readers.keptUntil(at)),
         workers);
   }
 

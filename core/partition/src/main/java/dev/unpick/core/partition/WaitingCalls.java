@@ -133,7 +133,8 @@ public final class WaitingCalls {
             sent.again(),
             sent.late(),
             repair,
-            sent.account(), sent.era()));
+            sent.account(),
+            sent.era()));
   }
 
   public void removeFirst(Delivery.Lane lane) {

@@ -1,17 +1,11 @@
 package dev.unpick.core.query;
 
 import com.fasterxml.jackson.core.JsonPointer;
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
-import dev.unpick.model.history.Revision;
-import dev.unpick.model.Limits;
-import dev.unpick.model.view.Blanks;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.unpick.core.decision.CitedAnswers;
 import dev.unpick.core.partition.ErasedKeys;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.EffectId;
@@ -21,10 +15,14 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
+import dev.unpick.model.view.Blanks;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,7 +43,7 @@ final class Hiding {
   private final Evidence evidence;
   private final ErasedKeys erased;
   private final List<Query.Mention> mentions = new ArrayList<>();
- private boolean changed;
+  private boolean changed;
 
   Hiding(Evidence evidence) {
     this.evidence = evidence;
@@ -56,13 +54,16 @@ final class Hiding {
     boolean showsRows =
         reply instanceof Query.Rows
             || reply instanceof Query.ChangesUnder
-            || reply instanceof Query.ErasedRows || reply instanceof Query.Versions
+            || reply instanceof Query.ErasedRows
+            || reply instanceof Query.Versions
             || reply instanceof Query.Records;
     if (showsRows && evidence.parts.loss().awaitsBlocks()) {
       return Reply.refuse(
           Problem.UNAVAILABLE, "It has lost history, and has yet to hear what was erased");
     }
-    if (!erased.any() && !mayBeErased(evidence.horizon() - RECEIPT_MICROS)) { return reply; }
+    if (!erased.any() && !mayBeErased(evidence.horizon() - RECEIPT_MICROS)) {
+      return reply;
+    }
     return switch (reply) {
       case Query.Rows rows ->
           new Query.Rows(
@@ -95,7 +96,8 @@ final class Hiding {
 
   /** Those of this partition's rows that are erased. An answer's row stands for its action. */
   Query.ErasedRows find(List<Query.RowAt> rows) {
-    return new Query.ErasedRows(erased.any() ? rows.stream().filter(this::isErased).toList() : List.of());
+    return new Query.ErasedRows(
+        erased.any() ? rows.stream().filter(this::isErased).toList() : List.of());
   }
 
   private boolean isErased(Query.RowAt read) {
@@ -107,7 +109,10 @@ final class Hiding {
   private void search(JsonNode node, String pointer) {
     ActionId id = subjectOf(node);
     if (id == null) {
-      node.properties().forEach(it -> search(it.getValue(), pointer + JsonPointer.empty().appendProperty(it.getKey())));
+      node.properties()
+          .forEach(
+              it ->
+                  search(it.getValue(), pointer + JsonPointer.empty().appendProperty(it.getKey())));
       for (int index = 0; node.isArray() && index < node.size(); index++) {
         search(node.get(index), pointer + "/" + index);
       }
@@ -127,16 +132,24 @@ final class Hiding {
     if (revised == null) {
       return;
     }
-    Stream.concat(Stream.of(revised.action().run()), revised.revisions().stream().map(Revision::run))
+    Stream.concat(
+            Stream.of(revised.action().run()), revised.revisions().stream().map(Revision::run))
         .flatMap(run -> run.reads().remotes().stream())
         .filter(read -> read.row().table() != RowRef.ANSWERS && mayBeErased(read.point().clock()))
-        .map(read -> new Query.Mention(pointer, new Query.RowAt(read.partition(), read.row(), read.point()), shownKey(read.partition(), read.row())))
+        .map(
+            read ->
+                new Query.Mention(
+                    pointer,
+                    new Query.RowAt(read.partition(), read.row(), read.point()),
+                    shownKey(read.partition(), read.row())))
         .distinct()
         .forEach(mentions::add);
   }
 
   private String shownKey(int partition, RowRef row) {
-    return evidence.words.isAttached(partition, row) ? CellTable.Page.parse(row.key()).row().key() : row.key();
+    return evidence.words.isAttached(partition, row)
+        ? CellTable.Page.parse(row.key()).row().key()
+        : row.key();
   }
 
   /** The action that an item is about. */

@@ -52,7 +52,7 @@ public final class Queries {
       case Query.ListOwed list ->
           new OwedSteps(evidence, list.places(), list.keys()).list(list.cursor());
       case Query.FindErased find -> new Hiding(evidence).find(find.rows());
- case Query.ListEffects list -> new Affected(evidence).actions(list);
+      case Query.ListEffects list -> new Affected(evidence).actions(list);
       case Query.ListExamples list -> new Affected(evidence).examples(list.repair());
       case Query.ListOutside list -> new Affected(evidence).outside(list);
       case Query.CountSettled count -> new Affected(evidence).settled(count);

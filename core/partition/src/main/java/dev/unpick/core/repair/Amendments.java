@@ -262,8 +262,9 @@ final class Amendments {
             amendment.wallMicros(),
             amendment.depth(),
             amendment.posted(),
-            amendment.ancestry(), predecessor);
- created = parts.erased().placed(created.in(amendment.era()));
+            amendment.ancestry(),
+            predecessor);
+    created = parts.erased().placed(created.in(amendment.era()));
     Action former = call.former() == null ? namesake(created) : former(kept.lane(), call);
     offer(
         amendment, former == null ? parts.code().place(created) : created.movedFrom(former), true);

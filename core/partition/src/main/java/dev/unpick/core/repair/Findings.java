@@ -179,7 +179,8 @@ final class Findings {
             call.wasSentLive() ? scouting.hopsTo(parent.position()) + 1 : parent.depthOfCalls(),
             parts.calls().lastPacketTo(target),
             parent.isPosted(),
-            Ancestry.of(call, parent), parent.rootEra()));
+            Ancestry.of(call, parent),
+            parent.rootEra()));
     tallies.countMessage(target);
   }
 

@@ -183,6 +183,7 @@ final class Lineage {
                         read.values(),
                         false))
             .toList();
-    return place(action.admit(run)).withReads(run.input(), new Reads(reads.rows(), reads.guards(), reads.scans(), remotes));
+    return place(action.admit(run))
+        .withReads(run.input(), new Reads(reads.rows(), reads.guards(), reads.scans(), remotes));
   }
 }

@@ -1,6 +1,5 @@
 package dev.unpick.core.replay;
 
-import dev.unpick.model.history.Era;
 import dev.unpick.core.history.Schema;
 import dev.unpick.core.link.Posting;
 import dev.unpick.model.Cells;
@@ -15,6 +14,7 @@ import dev.unpick.model.codec.RunCodec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Ancestry;
 import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Era;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
@@ -44,7 +44,9 @@ public sealed interface Message {
       int depth,
       long callPackets,
       boolean posted,
-      @Nullable Ancestry ancestry, Era era) implements Message {
+      @Nullable Ancestry ancestry,
+      Era era)
+      implements Message {
     /** Null if the call is withdrawn. */
     public @Nullable String input() {
       return withdrawn ? null : call.input();
@@ -125,9 +127,10 @@ public sealed interface Message {
     switch (message) {
       case CallChange m -> {
         if (m.era.isRecorded()) {
- Era.CODEC.writer().accept(out.number(12), m.era);
-}
- RunCodec.writeCall( out.number(m.ancestry != null ? 11 : m.posted ? 10 : 0).number(m.wallMicros), m.call);
+          Era.CODEC.writer().accept(out.number(12), m.era);
+        }
+        RunCodec.writeCall(
+            out.number(m.ancestry != null ? 11 : m.posted ? 10 : 0).number(m.wallMicros), m.call);
         out.flag(m.withdrawn).number(m.depth).number(m.callPackets);
         if (m.ancestry != null) {
           HistoryCodec.ANCESTRY.writer().accept(out.flag(m.posted), m.ancestry);
@@ -157,9 +160,9 @@ public sealed interface Message {
 
   private static Message read(Decoder in) {
     Position position = in.position();
- int first = in.count();
- Era era = first == 12 ? Era.CODEC.reader().apply(in) : Era.UNRECORDED;
- int tag = era.isRecorded() ? in.count() : first;
+    int first = in.count();
+    Era era = first == 12 ? Era.CODEC.reader().apply(in) : Era.UNRECORDED;
+    int tag = era.isRecorded() ? in.count() : first;
     return switch (tag) {
       case 0, 10, 11 ->
           new CallChange(
@@ -170,7 +173,8 @@ public sealed interface Message {
               in.count(),
               in.number(),
               tag == 11 ? in.flag() : tag == 10,
-              tag == 11 ? HistoryCodec.ANCESTRY.reader().apply(in) : null, era);
+              tag == 11 ? HistoryCodec.ANCESTRY.reader().apply(in) : null,
+              era);
       case 1 ->
           new Notice(position, in.row(), in.count(), in.position(), in.optional(Decoder::value));
       case 2 -> new Ask(position, in.row(), in.mask(), in.position());

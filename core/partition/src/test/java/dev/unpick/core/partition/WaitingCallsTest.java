@@ -1,12 +1,12 @@
 package dev.unpick.core.partition;
 
-import dev.unpick.model.history.Era;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Era;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
@@ -57,6 +57,10 @@ final class WaitingCallsTest {
 
   private static Delivery call(String key, String input) {
     return new Delivery(
-        new Origin.Called(1, Position.live(1, 1), input, 0, 0, 0, null), key, "post", input, Era.FIRST);
+        new Origin.Called(1, Position.live(1, 1), input, 0, 0, 0, null),
+        key,
+        "post",
+        input,
+        Era.FIRST);
   }
 }

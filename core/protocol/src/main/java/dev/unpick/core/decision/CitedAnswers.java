@@ -1,6 +1,5 @@
 package dev.unpick.core.decision;
 
-import dev.unpick.model.view.Blanks;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
@@ -10,6 +9,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.view.Blanks;
 import dev.unpick.model.view.Change;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,14 @@
 package dev.unpick.core.link;
 
-import java.util.Objects;
-import dev.unpick.model.history.Era;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Era;
 import dev.unpick.model.history.Origin;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,9 @@ public record Delivery(
     String input,
     boolean again,
     boolean late,
-    long payer, int account, Era era) {
+    long payer,
+    int account,
+    Era era) {
   public static final Codec<Delivery> CODEC = new Codec<>(Delivery::write, Delivery::read);
 
   private static final int AGAIN = 64;
@@ -42,7 +44,8 @@ public record Delivery(
   /** Two bytes of each call. */
   private static final int ACCOUNTS = 16_000;
 
-  public Delivery(Origin origin, String key, String handler, String input, Era era) { this(origin, key, handler, input, false, false, 0, 0, era);
+  public Delivery(Origin origin, String key, String handler, String input, Era era) {
+    this(origin, key, handler, input, false, false, 0, 0, era);
   }
 
   public Delivery chargedTo(long repair) {
@@ -92,11 +95,12 @@ public record Delivery(
 
   private static Delivery read(Decoder in) {
     int tag = in.count();
-    Era era = switch (tag) {
-      case FIRST_ERA -> Era.FIRST;
-      case ERA -> Era.CODEC.reader().apply(in);
-      default -> Era.UNRECORDED;
-    };
+    Era era =
+        switch (tag) {
+          case FIRST_ERA -> Era.FIRST;
+          case ERA -> Era.CODEC.reader().apply(in);
+          default -> Era.UNRECORDED;
+        };
     tag = era.isRecorded() ? in.count() : tag;
     boolean late = tag == LATE;
     tag = late ? in.count() : tag;

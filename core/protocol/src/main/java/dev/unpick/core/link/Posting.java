@@ -1,6 +1,5 @@
 package dev.unpick.core.link;
 
-import dev.unpick.model.history.Era;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
@@ -8,6 +7,7 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Era;
 import java.util.List;
 import java.util.Objects;
 
@@ -43,13 +43,7 @@ public record Posting(Position ran, long answer, Command.Invoke request) {
         in.position(),
         in.fixed(),
         new Command.Invoke(
-            Caller.EFFECTS,
-            in.text(),
-            in.text(),
-            in.text(),
-            List.of(),
-            false,
-            readAbout(in)));
+            Caller.EFFECTS, in.text(), in.text(), in.text(), List.of(), false, readAbout(in)));
   }
 
   private static Command.Posting readAbout(Decoder in) {

@@ -1,6 +1,5 @@
 package dev.unpick.core.state;
 
-import org.jspecify.annotations.Nullable;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.ReadSetCommand;
@@ -22,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One group's copy of what agents have read, by task. A read leaves only for a bundle that has it,
