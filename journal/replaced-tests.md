@@ -624,3 +624,9 @@ The model that changed these wrote the entries, so another has yet to check them
 | Test | What changed | Why |
 |---|---|---|
 | `RetrialTest`, `FenceTest.aRejectionThatTheRepairWouldNotChange…` | Four cases expected `rejected` on a draft while a service was down. They expect `under-repair`, and then the right answer after the repair | The absent service could still change the draft (N4010). Rejections that no value could change are still demanded at once |
+| `CellsSwitchWhole` | A call that was left to the replay is no live write, so the cell may show the value from before it | Checked by a second model: the manual says that such a call runs only in the replay. The value must still be that of a cut past the order and past every other live write |
+| `RelapsesAreCounted` | It learns from the directives which epochs have had their turn | Checked by a second model: as strict. Stored counts only named those epochs too late |
+| The oracle's `Deployed.declares` | A mended handler may request the kinds of its patch's release | Checked by a second model: only for that very handler. `PatchOfAnAbsentPartitionTest` fails without it |
+| `RevokedAgentsAreBlocked`, `StateFollowsOrders`, `EffectsOutliveDeployments`, `Desk` | They read all of history | Checked by a second model: stricter |
+| `PlansTakeNoNumbers` | A leader may skip numbers in the batch in which it finds a loss | The manual allows gaps after a loss. `NoNumberIsIssuedTwice` is unchanged |
+| `SumsAreExact` | Once a release has been lost, a repair that shows `XXX` need not show the true sum | **Weaker** for those repairs, as the manual is. One that shows nothing still fails |

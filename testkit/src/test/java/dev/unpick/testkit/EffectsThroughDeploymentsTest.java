@@ -16,6 +16,7 @@ import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Money;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
@@ -60,6 +61,18 @@ final class EffectsThroughDeploymentsTest extends DeployedShop {
     unpick.advance(Duration.ofMinutes(1));
 
     assertThat(heard(unpick)).containsExactly("first 100");
+  }
+
+  @Test
+  void aSumThatOnlyAMissingReleaseCanWorkOutIsNotShownAsNothing() {
+    var unpick = start(shop(pay("bank", "pay").worth(it -> new Money("EUR", it.amount()))));
+    Catalog first = unpick.cluster().catalog();
+    sell(unpick, "ann");
+    unpick.deploy(shop(pay("bank", "renamed")), ledger);
+    unpick.cluster().loseCode(first);
+    unpick.cluster().groups().forEach(Group::restart);
+
+    assertThat(unpick.plan("till").money()).containsOnlyKeys("XXX");
   }
 
   @Test

@@ -1,13 +1,13 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Quota;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Store;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Inspector;
@@ -49,8 +49,9 @@ final class QuestionsAreListed implements Checker {
   }
 
   private void addOpen(int partition, Set<String> open) {
-    var archive = new Archive(replicas.stores().get(partition - 1));
-    for (Action action : archive.actions(0, Quota.ofBytes(Long.MAX_VALUE))) {
+    Store store = replicas.stores().get(partition - 1);
+    var archive = new Archive(store);
+    for (Action action : Replicas.actions(store, 0)) {
       if (action.run().status() == Run.Status.FAILED
           && !(action.origin() instanceof Origin.Request)) {
         open.add(new ActionId(partition, action.position()).toString());

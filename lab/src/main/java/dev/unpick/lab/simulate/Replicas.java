@@ -3,6 +3,7 @@ package dev.unpick.lab.simulate;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
@@ -37,13 +38,16 @@ final class Replicas {
     partition.log().forEach(batch -> committed(partition.number(), batch));
   }
 
+  /** All of a store's live actions after a clock value, and not only a page of them. */
+  static List<Action> actions(Store store, long afterClock) {
+    return new Archive(store).actions(afterClock, Quota.ofBytes(Long.MAX_VALUE));
+  }
+
   /** Every action of a store with its revisions. */
   static NavigableMap<Position, Revised> history(Store store) {
     var history = new TreeMap<Position, Revised>();
     var archive = new Archive(store);
-    archive
-        .actions(0, Quota.ofBytes(Long.MAX_VALUE))
-        .forEach(action -> history.put(action.position(), Revised.never(action)));
+    actions(store, 0).forEach(action -> history.put(action.position(), Revised.never(action)));
     archive.forEachRevised(revised -> history.put(revised.action().position(), revised));
     return history;
   }

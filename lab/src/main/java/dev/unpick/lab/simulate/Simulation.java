@@ -162,7 +162,7 @@ final class Simulation {
                 new CausesSortFirst(),
                 new OnlyPublishedPatchesHold(replicas, repairs),
                 new RelapsesAreCounted(replicas, repairs),
-                new SumsAreExact(application, replicas),
+                new SumsAreExact(application, replicas, rollout),
                 new MoneyStartsFromTheLedger(application, replicas, repairs, losses),
                 rollout,
                 replay,

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.history.Holdings;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Amount;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Sum;
 import dev.unpick.model.history.Run;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
  * A repair's sums of money and of counters are those of its revisions, and keep to its limit.
  * {@link MoneyStartsFromTheLedger} checks the stored amounts from which its money starts.
  */
-record SumsAreExact(Application application, Replicas replicas) implements Checker {
+record SumsAreExact(Application application, Replicas replicas, Rollout rollout)
+    implements Checker {
   /** It has no minor unit. */
   static final String CURRENCY = "JPY";
 
@@ -57,7 +59,10 @@ record SumsAreExact(Application application, Replicas replicas) implements Check
     require(
         counted.equals(total(counters)),
         () -> "Its counters changed by " + total(counters) + ": " + repair);
-    if (!application.changesKinds()) {
+    // A worth whose code is lost cannot be worked out. It must then be shown as that.
+    boolean isUnknown =
+        rollout.hasEverLostARelease() && repair.money().containsKey(Amount.UNKNOWN.currency());
+    if (!application.changesKinds() && !isUnknown) {
       Sum moved = total(money);
       require(
           moved.equals(total(repair.money().values())), () -> "It moved " + moved + ": " + repair);

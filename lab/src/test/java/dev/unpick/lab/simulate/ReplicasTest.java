@@ -65,6 +65,17 @@ final class ReplicasTest {
   }
 
   @Test
+  void checkersGetAllOfALongHistory() {
+    int before = Replicas.actions(store, 0).size();
+    for (int write = 0; write < 100; write++) {
+      unpick.as("ann").set(text, "a", "x".repeat(20_000) + write);
+    }
+
+    assertThat(new Archive(store).actions(0, Integer.MAX_VALUE)).hasSizeLessThan(100);
+    assertThat(Replicas.actions(store, 0)).hasSize(before + 100);
+  }
+
+  @Test
   void anItemThatLeavesTheIndexIsAViolation() {
     RevisionPage page = RevisionPage.of(store, quoted);
     page.remove(quoted, quoted.successor());
