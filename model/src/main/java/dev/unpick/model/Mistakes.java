@@ -2,6 +2,7 @@ package dev.unpick.model;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.InvalidNullException;
@@ -9,6 +10,7 @@ import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -38,6 +40,23 @@ public final class Mistakes {
   private final String whole;
   private final String part;
   private final String group;
+
+  /**
+   * Throws an {@link IllegalArgumentException} at a value of YAML that its parser would misread: it
+   * takes an alias's name for the value, and passes over a tag such as {@code !env}.
+   */
+  public static void requirePlain(JsonParser value, boolean isAlias) throws IOException {
+    String line = "line " + value.currentTokenLocation().getLineNr();
+    Object tag = value.getTypeId();
+    if (isAlias) {
+      throw new IllegalArgumentException(
+          "%s: *%s is an alias. Write the value out".formatted(line, value.getText()));
+    }
+    if (tag != null && !tag.toString().startsWith("tag:yaml.org,")) {
+      throw new IllegalArgumentException(
+          "%s: the tag !%s has no meaning here. Write the value out".formatted(line, tag));
+    }
+  }
 
   private Mistakes(String whole, String part, String group) {
     this.whole = whole;

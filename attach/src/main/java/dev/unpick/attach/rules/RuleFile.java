@@ -7,10 +7,12 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import dev.unpick.model.Json;
 import dev.unpick.model.Mistakes;
 import dev.unpick.terminal.CommandFailure;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param send by table
  */
 public record RuleFile(@Nullable Map<String, String> derive, @Nullable Map<String, Send> send) {
+  /** The parser takes no more either. */
+  private static final int MOST_BYTES = 3 << 20;
+
   private static final ObjectMapper YAML =
       YAMLMapper.builder()
           .annotationIntrospector(
@@ -51,8 +56,8 @@ public record RuleFile(@Nullable Map<String, String> derive, @Nullable Map<Strin
   }
 
   public static RuleFile read(Path file) {
-    try {
-      return parse(Files.readAllBytes(file));
+    try (InputStream bytes = Files.newInputStream(file)) {
+      return parse(bytes.readNBytes(MOST_BYTES + 1));
     } catch (NoSuchFileException e) {
       throw new CommandFailure("There is no file " + file, e);
     } catch (IOException | CommandFailure e) {
@@ -61,7 +66,13 @@ public record RuleFile(@Nullable Map<String, String> derive, @Nullable Map<Strin
   }
 
   public static RuleFile parse(byte[] yaml) throws IOException {
-    try {
+    if (yaml.length > MOST_BYTES) {
+      throw new CommandFailure("It has over " + (MOST_BYTES >> 20) + " MiB");
+    }
+    try (var values = (YAMLParser) YAML.createParser(yaml)) {
+      while (values.nextToken() != null) {
+        Mistakes.requirePlain(values, values.isCurrentAlias());
+      }
       if (YAML.readTree(yaml).isMissingNode()) {
         throw new CommandFailure("It is empty. To have no rules, write {}");
       }
@@ -69,6 +80,8 @@ public record RuleFile(@Nullable Map<String, String> derive, @Nullable Map<Strin
           YAML.readValue(yaml, RuleFile.class), new RuleFile(null, null));
     } catch (JsonProcessingException e) {
       throw new CommandFailure(Mistakes.IN_SETTINGS.explain(e), e);
+    } catch (IllegalArgumentException e) {
+      throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }
   }
 }

@@ -68,11 +68,7 @@ public final class AmendCommand extends ConnectedCommand {
       description = "csv or jsonl. Default: from the file's name.")
   private @Nullable FileFormat format;
 
-  @Option(
-      names = "--delimiter",
-      paramLabel = "CHAR",
-      description = "Such as ';' or tab. Default: a comma, or a tab for .tsv.")
-  private @Nullable String delimiter;
+  @Mixin private TextOptions saved = new TextOptions();
 
   @Option(
       names = "--ignore",
@@ -88,12 +84,7 @@ public final class AmendCommand extends ConnectedCommand {
   @Override
   protected Object run(Terminal terminal, Connection connection)
       throws IOException, InterruptedException {
-    var file =
-        new AmendmentFile(
-            path,
-            format != null ? format : FileFormat.of(path),
-            FileFormat.delimiter(delimiter, path),
-            ignored);
+    var file = new AmendmentFile(new RecordFile(path, format, saved), ignored);
     int count = check(file);
     Operator operator = connection.operator();
     long id = await(operator.amend(new AmendmentOrder(List.of(), reason.text(), plan, true))).id();

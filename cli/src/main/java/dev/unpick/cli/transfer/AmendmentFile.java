@@ -6,38 +6,48 @@ import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.NumberStyle;
 import dev.unpick.model.view.Amendment;
-import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Supplier;
 
 /** Reads amendments from CSV or JSON Lines. */
-record AmendmentFile(Path path, FileFormat format, String delimiter, List<String> ignored) {
+record AmendmentFile(RecordFile records, List<String> ignored) {
   private static final String ACTION = "action";
   private static final String UNDO = "undo";
 
   /** Shows each amendment with its line. Throws at the first line that is wrong. */
   void read(ObjLongConsumer<Amendment> visitor) throws IOException {
-    try (var text = new TextFile(path, StandardCharsets.UTF_8)) {
-      switch (format) {
-        case CSV -> readCsv(text, visitor);
-        case JSONL ->
-            text.forEachLine(
-                (json, line) -> visitor.accept(parsed(line, () -> amendment(json)), line));
-      }
-    } catch (CharacterCodingException e) {
-      throw new CommandFailure(path + " is not UTF-8 text. Save it as that", e);
-    }
+    records.read(
+        new RecordFile.Meaning() {
+          private List<String> names = List.of();
+
+          @Override
+          public boolean header(List<String> cells) {
+            names = namesIn(cells);
+            return true;
+          }
+
+          /** Values may be any text, and no header has an action's id. */
+          @Override
+          public boolean couldBeHeader(List<String> first, List<String> cells) {
+            return Columns.areSame(first, cells);
+          }
+
+          @Override
+          public void record(List<String> cells, long line) {
+            visitor.accept(amendment(names, cells), line);
+          }
+
+          @Override
+          public void line(String json, long line) {
+            visitor.accept(amendment(json), line);
+          }
+        });
   }
 
   private static Amendment amendment(String json) {
@@ -51,20 +61,7 @@ record AmendmentFile(Path path, FileFormat format, String delimiter, List<String
     return amendment;
   }
 
-  private void readCsv(TextFile text, ObjLongConsumer<Amendment> visitor) throws IOException {
-    var names = new ArrayList<String>();
-    text.forEachRecord(
-        delimiter,
-        (cells, line) -> {
-          if (names.isEmpty()) {
-            names.addAll(parsed(line, () -> header(cells)));
-          } else {
-            visitor.accept(parsed(line, () -> amendment(names, cells)), line);
-          }
-        });
-  }
-
-  private static List<String> header(List<String> cells) {
+  private static List<String> namesIn(List<String> cells) {
     List<String> names =
         cells.stream()
             .map(String::strip)
@@ -87,10 +84,6 @@ record AmendmentFile(Path path, FileFormat format, String delimiter, List<String
   }
 
   private Amendment amendment(List<String> names, List<String> cells) {
-    if (cells.size() != names.size()) {
-      throw new IllegalArgumentException(
-          "it has %d columns, and the header %d".formatted(cells.size(), names.size()));
-    }
     var values = new TreeMap<String, String>();
     for (int place = 0; place < cells.size(); place++) {
       if (!cells.get(place).isBlank() && !ignored.contains(names.get(place))) {
@@ -116,19 +109,11 @@ record AmendmentFile(Path path, FileFormat format, String delimiter, List<String
 
   /** Only the cluster knows which values are numbers, so this goes by how a cell looks. */
   private void refuseDoubtful(String name, String cell) {
-    if (NumberStyle.beside(delimiter).isDoubtful(cell.strip())) {
+    if (NumberStyle.beside(records.delimiter()).isDoubtful(cell.strip())) {
       throw new IllegalArgumentException(
           ("%s is \"%.40s\", which a spreadsheet may have grouped or rounded. Write it in full and"
                   + " without grouping, in a file with commas or in JSON Lines")
               .formatted(name, cell));
-    }
-  }
-
-  private <T> T parsed(long line, Supplier<T> parsing) {
-    try {
-      return parsing.get();
-    } catch (IllegalArgumentException e) {
-      throw new CommandFailure("%s line %d: %s".formatted(path, line, e.getMessage()), e);
     }
   }
 }

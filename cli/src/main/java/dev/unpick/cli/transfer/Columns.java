@@ -1,6 +1,7 @@
 package dev.unpick.cli.transfer;
 
 import dev.unpick.cli.data.FieldTypes;
+import dev.unpick.core.exec.KeyReader;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.terminal.Words;
@@ -78,6 +79,12 @@ final class Columns {
     return Set.of("key", "$key").contains(plain(cell));
   }
 
+  /** Whether one of the cells has the name of one of the columns. */
+  static boolean shareAName(List<String> names, List<String> cells) {
+    List<String> known = names.stream().map(Columns::plain).filter(it -> !it.isEmpty()).toList();
+    return cells.stream().map(Columns::plain).anyMatch(known::contains);
+  }
+
   static boolean areSame(List<String> names, List<String> others) {
     return spelling(names).equals(spelling(others));
   }
@@ -106,7 +113,7 @@ final class Columns {
       throw new IllegalArgumentException(
           "the key must have from 1 to " + Limits.KEY_CHARS + " characters");
     }
-    return key;
+    return KeyReader.checkRowKey(key);
   }
 
   private static String plain(String name) {

@@ -12,15 +12,23 @@ enum FileFormat {
   JSONL;
 
   static FileFormat of(Path file) {
+    FileFormat named = named(file);
+    if (named == null) {
+      throw new CommandFailure(
+          file
+              + " does not end in .csv, .tsv, .jsonl or .ndjson. If it is one of those, give"
+              + " --format csv or --format jsonl");
+    }
+    return named;
+  }
+
+  /** Null unless the file's ending says. */
+  static @Nullable FileFormat named(Path file) {
     String name = file.toString().toLowerCase(Locale.ROOT);
     return switch (name.substring(name.lastIndexOf('.') + 1)) {
       case "csv", "tsv" -> CSV;
       case "jsonl", "ndjson" -> JSONL;
-      default ->
-          throw new CommandFailure(
-              file
-                  + " does not end in .csv, .tsv, .jsonl or .ndjson. If it is one of those, give"
-                  + " --format csv or --format jsonl");
+      default -> null;
     };
   }
 

@@ -84,12 +84,7 @@ public final class HoldsCommand extends ConnectedCommand {
       description = "csv or jsonl. Default: from the file's name.")
   private @Nullable FileFormat format;
 
-  @Option(
-      names = "--delimiter",
-      paramLabel = "CHAR",
-      description = "Such as ';' or tab. Default: a comma, or a tab for .tsv.")
-  private @Nullable String delimiter;
-
+  @Mixin private TextOptions saved = new TextOptions();
   @Mixin private ReasonOption reason = new ReasonOption();
 
   @Override
@@ -132,8 +127,7 @@ public final class HoldsCommand extends ConnectedCommand {
 
   private List<Holdings.Item> held() throws IOException {
     if (file != null) {
-      FileFormat kind = format == null ? FileFormat.of(file) : format;
-      return new HoldingsFile(file, kind, FileFormat.delimiter(delimiter, file)).read();
+      return new HoldingsFile(new RecordFile(file, format, saved)).read();
     }
     return payload == null
         ? List.of()

@@ -47,11 +47,6 @@ final class ImportOptions {
   long headerLine = 1;
 
   @Option(
-      names = "--one-header",
-      description = "Every later line is a row, even if it looks like a header.")
-  boolean oneHeader;
-
-  @Option(
       names = "--decimal-mark",
       paramLabel = "MARK",
       description = "'.' for 1,234.50, or ',' for 1.234,50. Default: plain numbers only.")

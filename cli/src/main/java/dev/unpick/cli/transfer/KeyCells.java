@@ -1,7 +1,9 @@
 package dev.unpick.cli.transfer;
 
 import dev.unpick.terminal.Words;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +21,11 @@ final class KeyCells {
   /** Its row could be taken for the header of a second file. */
   private static final Pattern HEADER = Pattern.compile("(?s)\uFEFF.*");
 
+  private static final Pattern NUMBERS = Pattern.compile("[-\\d.,\\h]*");
+
+  /** The joiners are left out, since scripts and emoji need them. */
+  private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cc}\\p{Cf}&&[^\\u200C\\u200D]]");
+
   private KeyCells() {}
 
   static String write(String key) {
@@ -30,21 +37,48 @@ final class KeyCells {
     if (cell.startsWith("'") && looksUnmeant(cell)) {
       return cell.substring(1);
     }
-    String shown = Words.shorten(cell);
     String mend = ", or put ' before it if it is right";
-    if (ROUNDED.matcher(cell).matches()) {
-      throw new IllegalArgumentException(
-          "the key " + shown + " has been rounded. Format its column as text" + mend);
-    }
+    refuseSpoilt(cell, mend);
     if (besideOnlyNumbers && TOTAL.matcher(cell).matches()) {
       throw new IllegalArgumentException(
           "\"" + cell + "\" looks like a row of totals. Remove it" + mend);
     }
-    if (EDGE_SPACE.matcher(cell).matches()) {
+    return Formulas.unguard(cell);
+  }
+
+  /** For a key that is to be found. A spoilt one would match nothing, and seem to have worked. */
+  static String readWanted(List<String> cells, int place) {
+    String cell = cells.get(place);
+    refuseInvisible(cell);
+    boolean onlyNumbers =
+        IntStream.range(0, cells.size())
+            .allMatch(it -> it == place || NUMBERS.matcher(cells.get(it)).matches());
+    return cell.isBlank() ? "" : read(cell, onlyNumbers);
+  }
+
+  /** The same for a key in JSON, which may have been made from a spreadsheet. */
+  static void requireMeant(String key) {
+    refuseInvisible(key);
+    refuseSpoilt(key, ", or give it in CSV with ' before it if it is right");
+  }
+
+  private static void refuseSpoilt(String key, String mend) {
+    String shown = Words.shorten(key);
+    if (ROUNDED.matcher(key).matches()) {
+      throw new IllegalArgumentException(
+          "the key " + shown + " has been rounded. Format its column as text" + mend);
+    }
+    if (EDGE_SPACE.matcher(key).matches()) {
       throw new IllegalArgumentException(
           "the key \"" + shown + "\" starts or ends with a space. Trim it" + mend);
     }
-    return Formulas.unguard(cell);
+  }
+
+  private static void refuseInvisible(String key) {
+    if (INVISIBLE.matcher(key).find()) {
+      throw new IllegalArgumentException(
+          "the key has a tab or an invisible character. See --delimiter and --encoding");
+    }
   }
 
   private static boolean looksUnmeant(String key) {

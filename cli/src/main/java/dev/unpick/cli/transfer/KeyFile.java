@@ -3,17 +3,16 @@ package dev.unpick.cli.transfer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.ErasureCommand;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -21,8 +20,6 @@ import picocli.CommandLine.Option;
 
 /** Keys in a column of CSV, in a member of JSON Lines, or one on each line of a text. */
 final class KeyFile {
-  private static final Pattern NUMBERS = Pattern.compile("[-\\d.,\\h]*");
-
   @Option(
       names = "--file",
       paramLabel = "FILE",
@@ -33,101 +30,101 @@ final class KeyFile {
       names = "--key",
       paramLabel = "COLUMN",
       description = "The file's column with the keys. Default: key.")
-  private String column = "key";
+  private @Nullable String column;
 
   @Option(names = "--no-header", description = "The keys are the first column, from line 1.")
   private boolean noHeader;
 
   @Mixin private TextOptions saved = new TextOptions();
 
-  /** Empty if no file was given. Throws at the first line that is wrong. */
+  /** Each key once. Empty if no file was given. Throws at the first line that is wrong. */
   List<String> read() throws IOException {
-    var keys = new ArrayList<String>();
     if (file == null) {
-      return keys;
+      return List.of();
     }
-    try (var text = new TextFile(file, saved.encoding)) {
-      String name = file.toString().toLowerCase(Locale.ROOT);
-      if (name.endsWith(".jsonl") || name.endsWith(".ndjson")) {
-        text.forEachLine((json, line) -> keys.add(parsed(line, () -> member(json))));
-      } else if (name.endsWith(".csv") || name.endsWith(".tsv") || saved.delimiter != null) {
-        readCsv(text, saved.delimiterOf(file), keys);
-      } else {
-        text.forEachLine((key, line) -> keys.add(parsed(line, () -> plain(key))));
-      }
-    } catch (CharacterCodingException e) {
-      throw saved.misencoded(file, e);
-    }
-    if (keys.isEmpty()) {
+    var keys = new Keys(isPlain(file));
+    // Plain text has its lines in common with JSON Lines.
+    new RecordFile(file, keys.arePlain ? FileFormat.JSONL : formatOf(file), saved).read(keys);
+    if (keys.found.isEmpty()) {
       throw new CommandFailure(file + " has no keys");
     }
-    return keys;
+    return List.copyOf(keys.found);
   }
 
-  private void readCsv(TextFile text, String separator, List<String> keys) throws IOException {
-    var place = new AtomicInteger(noHeader ? 0 : -1);
-    text.forEachRecord(
-        separator,
-        (cells, line) -> {
-          if (place.get() < 0) {
-            place.set(parsed(line, () -> placeIn(cells)));
-          } else {
-            keys.add(parsed(line, () -> cell(cells, place.get())));
-          }
-        });
+  private boolean isPlain(Path path) {
+    return path.toString().toLowerCase(Locale.ROOT).endsWith(".txt")
+        && saved.delimiter == null
+        && column == null;
   }
 
-  private int placeIn(List<String> header) {
-    int[] places =
-        IntStream.range(0, header.size())
-            .filter(it -> header.get(it).strip().equalsIgnoreCase(column))
-            .toArray();
-    if (places.length != 1) {
-      throw new IllegalArgumentException(
-          "the header %s must have one column \"%s\". Give --key COLUMN, --delimiter or --no-header"
-              .formatted(Words.shorten(header.toString()), column));
+  private FileFormat formatOf(Path path) {
+    FileFormat named = FileFormat.named(path);
+    if (named == null && saved.delimiter == null) {
+      throw new CommandFailure(
+          path
+              + " must end in .csv, .tsv, .jsonl or .ndjson, or in .txt for a key on each line and"
+              + " no --key. If it has columns, give --delimiter");
     }
-    return places[0];
+    return Objects.requireNonNullElse(named, FileFormat.CSV);
   }
 
-  private static String cell(List<String> cells, int place) {
-    if (place >= cells.size() || cells.get(place).isBlank()) {
-      throw new IllegalArgumentException("it has no key");
+  private final class Keys implements RecordFile.Meaning {
+    final boolean arePlain;
+    final Set<String> found = new LinkedHashSet<>();
+    private final String name = Objects.requireNonNullElse(column, "key");
+    private int place;
+
+    Keys(boolean arePlain) {
+      this.arePlain = arePlain;
     }
-    boolean onlyNumbers =
-        IntStream.range(0, cells.size())
-            .allMatch(it -> it == place || NUMBERS.matcher(cells.get(it)).matches());
-    return KeyCells.read(visible(cells.get(place)), onlyNumbers);
-  }
 
-  private static String plain(String line) {
-    return KeyCells.read(visible(line.strip()), true);
-  }
-
-  /** Such a key would match nobody, and the erasure would seem to have worked. */
-  private static String visible(String key) {
-    if (key.chars()
-        .anyMatch(it -> Character.isISOControl(it) || it == '\uFEFF' || it == '\u200B')) {
-      throw new IllegalArgumentException(
-          "the key has a tab or an invisible character. See --delimiter and --encoding");
+    @Override
+    public boolean header(List<String> names) {
+      if (noHeader) {
+        return false;
+      }
+      int[] places =
+          IntStream.range(0, names.size())
+              .filter(it -> names.get(it).strip().equalsIgnoreCase(name))
+              .toArray();
+      if (places.length != 1) {
+        throw new IllegalArgumentException(
+            "the header %s must have one column \"%s\". Give --key COLUMN, --delimiter or --no-header"
+                .formatted(Words.shorten(names.toString()), name));
+      }
+      place = places[0];
+      return true;
     }
-    return key;
-  }
 
-  private String member(String json) {
-    JsonNode key = Json.readBody(json, ObjectNode.class).path(column);
-    if (!key.isTextual() && !key.isIntegralNumber()) {
-      throw new IllegalArgumentException(
-          "\"%s\" must be text or a whole number. For another member give --key".formatted(column));
+    @Override
+    public void record(List<String> cells, long line) {
+      add(KeyCells.readWanted(cells, place));
     }
-    return key.asText();
-  }
 
-  private <T> T parsed(long line, Supplier<T> parsing) {
-    try {
-      return parsing.get();
-    } catch (IllegalArgumentException e) {
-      throw new CommandFailure("%s line %d: %s".formatted(file, line, e.getMessage()), e);
+    @Override
+    public void line(String text, long line) {
+      add(arePlain ? KeyCells.readWanted(List.of(text.strip()), 0) : member(text));
+    }
+
+    private String member(String json) {
+      JsonNode key = Json.readBody(json, ObjectNode.class).path(name);
+      if (!key.isTextual() && !key.isIntegralNumber()) {
+        throw new IllegalArgumentException(
+            "\"%s\" must be text or a whole number. For another member give --key".formatted(name));
+      }
+      KeyCells.requireMeant(key.asText());
+      return key.asText();
+    }
+
+    private void add(String key) {
+      if (key.isBlank()) {
+        throw new IllegalArgumentException("it has no key");
+      }
+      if (found.add(key) && found.size() > ErasureCommand.MAX_KEYS) {
+        throw new IllegalArgumentException(
+            "an order takes %s at most. Split the file"
+                .formatted(Words.count(ErasureCommand.MAX_KEYS, "key")));
+      }
     }
   }
 }

@@ -22,6 +22,11 @@ final class TextOptions {
       description = "Such as windows-1252 or UTF-16. Default: UTF-8.")
   Charset encoding = StandardCharsets.UTF_8;
 
+  @Option(
+      names = "--one-header",
+      description = "Every later line is a row, even if it looks like a header.")
+  boolean oneHeader;
+
   String delimiterOf(Path file) {
     return FileFormat.delimiter(delimiter, file);
   }

@@ -28,7 +28,7 @@ class AmendmentFileTest {
 
   @Test
   void whatCannotBeReadTwiceIsRefused() {
-    var device = new AmendmentFile(Path.of("/dev/null"), FileFormat.CSV, ",", List.of());
+    var device = file(Path.of("/dev/null"), FileFormat.CSV, ",");
 
     assertThatThrownBy(() -> device.read((_, _) -> {})).hasMessageContaining("an ordinary file");
   }
@@ -58,9 +58,15 @@ class AmendmentFileTest {
   void soIsAnOverlongJsonLine(int chars) throws IOException {
     String line = "\n{\"action\": \"1-17\", \"input\": {\"a\": \"" + "x".repeat(chars) + "\"}}";
     Path path = Files.writeString(folder.resolve("amendments.jsonl"), line);
-    var file = new AmendmentFile(path, FileFormat.JSONL, ",", List.of());
+    var file = file(path, FileFormat.JSONL, ",");
 
     assertThatThrownBy(() -> file.read((_, _) -> {})).hasMessageContainingAll("line 2", "has over");
+  }
+
+  private static AmendmentFile file(Path path, FileFormat format, String delimiter) {
+    var saved = new TextOptions();
+    saved.delimiter = delimiter;
+    return new AmendmentFile(new RecordFile(path, format, saved), List.of());
   }
 
   private Map<String, String> price(String delimiter, String cell) throws IOException {
@@ -70,7 +76,7 @@ class AmendmentFileTest {
   private Map<String, String> values(String delimiter, String text) throws IOException {
     Path file = Files.writeString(folder.resolve("amendments.csv"), text);
     var values = new HashMap<String, String>();
-    new AmendmentFile(file, FileFormat.CSV, delimiter, List.of())
+    file(file, FileFormat.CSV, delimiter)
         .read((amendment, _) -> values.putAll(Objects.requireNonNull(amendment.values())));
     return values;
   }

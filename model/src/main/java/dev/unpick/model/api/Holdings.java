@@ -2,7 +2,9 @@ package dev.unpick.model.api;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,33 @@ public record Holdings(List<Item> held, @Nullable Others others) {
       if (payload != null && !payload.isObject() && !(payload.isNull() && key == null)) {
         throw new IllegalArgumentException(
             "A payload is a JSON object, or null with no key if nothing stands");
+      }
+    }
+  }
+
+  /** Checks that the items of one statement can all be true, as they are not in joined exports. */
+  public static final class Agreement {
+    private final Map<String, Boolean> standsByReference = new HashMap<>();
+    private final Map<String, Item> byKey = new HashMap<>();
+
+    /** Throws an {@link IllegalArgumentException} if the item contradicts an earlier one. */
+    public void add(Item item) {
+      if (item.payload() == null) {
+        return;
+      }
+      String reference = Objects.requireNonNullElse(item.reference(), "");
+      boolean stands = !item.payload().isNull();
+      if (standsByReference.computeIfAbsent(reference, _ -> stands) != stands) {
+        throw new IllegalArgumentException(
+            "Under \"%.100s\", one line has a payload and another says that nothing stands. Keep what is true now"
+                .formatted(reference));
+      }
+      Item first = item.key() == null ? item : byKey.computeIfAbsent(item.key(), _ -> item);
+      if (!Objects.equals(first.reference(), item.reference())
+          || !item.payload().equals(first.payload())) {
+        throw new IllegalArgumentException(
+            "Two lines give the key %s for different things. Keep what is true now"
+                .formatted(item.key()));
       }
     }
   }

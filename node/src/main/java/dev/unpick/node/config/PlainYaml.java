@@ -15,6 +15,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import dev.unpick.model.Json;
+import dev.unpick.model.Mistakes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Set;
@@ -83,14 +84,7 @@ final class PlainYaml {
   private static void checkValue(YAMLParser value) throws IOException {
     String text = value.getText();
     String line = "line " + value.currentTokenLocation().getLineNr();
-    // The library would take an alias's name for its value, and pass over a tag such as !env.
-    check(!value.isCurrentAlias(), "%s: *%s is an alias. Write the value out", line, text);
-    String tag = value.getTypeId();
-    check(
-        tag == null || tag.startsWith("tag:yaml.org,"),
-        "%s: the tag !%s has no meaning here. Write the value out",
-        line,
-        String.valueOf(tag));
+    Mistakes.requirePlain(value, value.isCurrentAlias());
     String pointer = value.getParsingContext().pathAsPointer().toString();
     if (SETTINGS.matcher(pointer).matches()) {
       return;

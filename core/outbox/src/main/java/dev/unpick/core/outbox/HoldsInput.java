@@ -8,6 +8,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.history.Run;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,16 @@ import java.util.function.Supplier;
 record HoldsInput(Kinds kinds) {
   static Holdings parse(String input) {
     return orRefuse(() -> Json.read(input, Holdings.class));
+  }
+
+  /** For a new order. One that was stored has been taken already. */
+  static void requireAgreement(Holdings said) {
+    var _ =
+        orRefuse(
+            () -> {
+              said.held().forEach(new Holdings.Agreement()::add);
+              return said;
+            });
   }
 
   /** The input of {@code send}. */
@@ -49,14 +60,16 @@ record HoldsInput(Kinds kinds) {
     require(
         said.others() != null || !said.held().isEmpty(),
         "This says nothing. List what is held, or say what holds for the others");
+    requireAgreement(said);
     var byAddressee = new LinkedHashMap<String, List<Holding>>();
+    var seen = new HashSet<Holding>();
     for (Holdings.Item item : said.held()) {
       require(item.kind() == null || item.kind().equals(kind), "This group is only about " + kind);
       require(item.reference() != null, "Each thing that is held needs its reference");
       Holding holding = holding(kind, Objects.requireNonNull(item.reference()), item);
       List<Holding> all =
           byAddressee.computeIfAbsent(Review.addresseeOf(holding.effect()), _ -> new ArrayList<>());
-      if (!isNothing(item) && !all.contains(holding)) {
+      if (!isNothing(item) && seen.add(holding)) {
         all.add(holding);
       }
     }

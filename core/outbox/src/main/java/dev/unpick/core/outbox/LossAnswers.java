@@ -32,6 +32,7 @@ record LossAnswers(
   /** Throws unless a word's input fits the question. */
   void check(Entry entry, Resolution word, String answer) {
     if (word == Resolution.HOLDS) {
+      HoldsInput.requireAgreement(HoldsInput.parse(answer));
       var _ = input.ofEffect(entry.subject(), answer);
       for (Entry other : reconciler.family.sharingTotalWith(entry)) {
         if (reconciler.family.isUnderWay(other)) {

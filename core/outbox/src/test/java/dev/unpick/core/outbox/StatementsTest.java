@@ -10,16 +10,20 @@ import static dev.unpick.model.api.Holdings.Others.EMPTY;
 import static dev.unpick.model.api.Holdings.Others.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Holdings;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Run;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -42,6 +46,20 @@ class StatementsTest {
 
   private List<String> sentTexts() {
     return rig.soon().stream().map(it -> text(it.payload())).toList();
+  }
+
+  @Test
+  void oneThatSaysBothThatAChargeStandsAndThatNothingDoesIsRefused() {
+    rig.resume();
+    rig.repair(charge, null);
+    var both =
+        new ArrayList<>(Json.read(holdings(Map.of(lostKey, NINE), null), Holdings.class).held());
+    both.add(new Holdings.Item(null, "ann", NullNode.getInstance(), null, null));
+
+    assertThat(rig.state(CHARGE, Json.write(new Holdings(both, UNCHANGED))))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, it -> assertThat(it.detail()).contains("nothing stands"));
+    assertAsked(charge);
   }
 
   @Test
