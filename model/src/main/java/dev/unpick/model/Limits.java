@@ -70,4 +70,14 @@ public final class Limits {
   public static boolean isTooLong(BigDecimal number) {
     return number.precision() > DECIMAL_DIGITS || Math.abs((long) number.scale()) > DECIMAL_DIGITS;
   }
+
+  /** Returns the key, or throws an {@link IllegalArgumentException} if no row can have it. */
+  public static String checkRowKey(String key) {
+    if (key.isEmpty() || key.charAt(0) == '/' || key.length() > KEY_CHARS) {
+      throw new IllegalArgumentException(
+          "A key has 1 to %d characters and does not start with /, unlike \"%.60s\""
+              .formatted(KEY_CHARS, key));
+    }
+    return key;
+  }
 }

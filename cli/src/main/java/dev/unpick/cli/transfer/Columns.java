@@ -1,7 +1,6 @@
 package dev.unpick.cli.transfer;
 
 import dev.unpick.cli.data.FieldTypes;
-import dev.unpick.core.exec.KeyReader;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.terminal.Words;
@@ -113,7 +112,7 @@ final class Columns {
       throw new IllegalArgumentException(
           "the key must have from 1 to " + Limits.KEY_CHARS + " characters");
     }
-    return KeyReader.checkRowKey(key);
+    return Limits.checkRowKey(key);
   }
 
   private static String plain(String name) {

@@ -50,7 +50,7 @@ public final class Edits {
       throw new IllegalArgumentException("A delete takes no fields");
     }
     return new Program.Edit(
-        release, edit.kind(), table, KeyReader.checkRowKey(edit.key()), mask, values);
+        release, edit.kind(), table, Limits.checkRowKey(edit.key()), mask, values);
   }
 
   /** For new values only: an edit from before its table was closed to them is still replayed. */

@@ -188,7 +188,7 @@ final class Execution implements Context, Sending.Calls {
     if (!key.equals(action.key())) {
       requireUnderOwnKey(key);
     }
-    var row = new RowRef(ownTable(table), KeyReader.checkRowKey(key));
+    var row = new RowRef(ownTable(table), Limits.checkRowKey(key));
     return rows.computeIfAbsent(
         row, _ -> new OwnRow(this, service, layout(service, row.table(), table), row));
   }
@@ -275,7 +275,7 @@ final class Execution implements Context, Sending.Calls {
   public RowView lookUp(Table table, String key) {
     step();
     Deployment owner = catalog.serviceOrThrow(table.service());
-    var row = new RowRef(owner.tableNumberOrThrow(table.name()), KeyReader.checkRowKey(key));
+    var row = new RowRef(owner.tableNumberOrThrow(table.name()), Limits.checkRowKey(key));
     var address = new Address(owner.partitionOf(key), row);
     LookedUpRow handle = lookups.get(address);
     if (handle == null) {

@@ -24,19 +24,10 @@ public final class KeyReader {
       throw new IllegalArgumentException(
           "Cannot read " + endpoint.keyField() + " of " + endpoint, e);
     }
-    String key = checkRowKey(value == null ? "" : value.toString());
+    String key = Limits.checkRowKey(value == null ? "" : value.toString());
     if (key.indexOf('/') >= 0) {
       throw new IllegalArgumentException(
           endpoint.keyField() + " is a partition key, so it cannot contain /");
-    }
-    return key;
-  }
-
-  public static String checkRowKey(String key) {
-    if (key.isEmpty() || key.charAt(0) == '/' || key.length() > Limits.KEY_CHARS) {
-      throw new IllegalArgumentException(
-          "A key has 1 to %d characters and does not start with /, unlike \"%.60s\""
-              .formatted(Limits.KEY_CHARS, key));
     }
     return key;
   }

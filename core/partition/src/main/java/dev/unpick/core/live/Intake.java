@@ -1,7 +1,6 @@
 package dev.unpick.core.live;
 
 import dev.unpick.core.exec.Edits;
-import dev.unpick.core.exec.KeyReader;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
@@ -146,7 +145,7 @@ final class Intake {
   }
 
   private Runner.Task bundle(Origin origin, Command.Invoke invoke) {
-    String named = KeyReader.checkRowKey(Json.read(invoke.input(), Bundle.class).key());
+    String named = Limits.checkRowKey(Json.read(invoke.input(), Bundle.class).key());
     String key = RowRef.partitionKey(parts.requireOwn(named));
     return new Runner.Task(
         origin, key, Action.CITE, 1, invoke.input(), new Program.Cite(), invoke.receipts());

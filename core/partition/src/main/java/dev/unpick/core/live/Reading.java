@@ -1,7 +1,6 @@
 package dev.unpick.core.live;
 
 import dev.unpick.core.exec.Edits;
-import dev.unpick.core.exec.KeyReader;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Coverage;
 import dev.unpick.core.partition.Parts;
@@ -13,6 +12,7 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.JsonValues;
+import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Command;
@@ -66,7 +66,7 @@ public final class Reading {
     } catch (Refusal e) {
       return e.refusal();
     }
-    var row = new RowRef(selected.number, parts.requireOwn(KeyReader.checkRowKey(get.key())));
+    var row = new RowRef(selected.number, parts.requireOwn(Limits.checkRowKey(get.key())));
     if (parts.erased().isQueued(row.key())) {
       return Reply.refuse(Problem.UNAVAILABLE, "Its key is being erased. Try again");
     }
