@@ -70,11 +70,9 @@ record HoldingsFile(RecordFile records) {
       for (int place = 0; place < cells.size(); place++) {
         String name = names.get(place);
         String cell = cells.get(place);
-        if (cell.isBlank() || !isKnown(name)) {
-          continue;
-        } else if (TREES.contains(name)) {
+        if (!cell.isBlank() && TREES.contains(name)) {
           members.set(name, Json.readBody(cell, JsonNode.class));
-        } else {
+        } else if (!cell.isBlank() && TEXTS.contains(name)) {
           members.put(name, name.equals(REFERENCE) ? KeyCells.readWanted(cells, place) : cell);
         }
       }
