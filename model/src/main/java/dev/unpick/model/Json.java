@@ -56,6 +56,7 @@ public final class Json {
                   .build())
           .annotationIntrospector(new RequiredComponents(false))
           .addModule(DerivedMembers.ignoredWhenRead())
+          .addModule(new SetOrder())
           .enable(
               DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
               DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,

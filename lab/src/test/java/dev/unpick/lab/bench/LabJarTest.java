@@ -17,6 +17,6 @@ final class LabJarTest {
             ServiceJar.load(jar.path(), jar.settings()).stream()
                 .flatMap(it -> it.handlers().stream()))
         .isNotEmpty()
-        .noneMatch(handler -> ((Watched) handler.body()).mayDependOnItsProcess());
+        .noneMatch(handler -> ((Watched) handler.body()).mayKeepState());
   }
 }

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SimpleTimeZone;
@@ -168,15 +169,41 @@ final class JarHandlerTest {
   }
 
   @Test
-  void aJarWithHashedCollectionsIsCheckedByRepairs_butRunsItsHandlersOnce() {
+  void aRepairChecksTheRecordOfAJarThatShowsNoSignOfItsProcess() {
+    Locale usual = Locale.getDefault(Locale.Category.FORMAT);
     inShop(
-        "hashed",
+        "locale",
         shop -> {
-          sell(shop, 1);
+          shop.as("bot").set(PRICE, "tea", 1L);
+          long total = sell(shop, 3);
+          Locale.setDefault(Locale.Category.FORMAT, total == 3 + '.' ? Locale.GERMAN : Locale.ROOT);
+          try {
+            shop.revoke("bot");
+          } finally {
+            Locale.setDefault(Locale.Category.FORMAT, usual);
+          }
+          assertThat(shop.get(TOTAL, "front")).isEqualTo(total);
+          assertThat(shop.decisions()).hasSize(1);
           Service service = shop.cluster().catalog().serviceOrThrow("shop").service();
-          var code = (Watched) service.handlers().getFirst().body();
-          assertThat(code.mayDependOnItsProcess()).isTrue();
-          assertThat(code.mayKeepState()).isFalse();
+          assertThat(((Watched) service.handlers().getFirst().body()).mayKeepState()).isFalse();
+        });
+  }
+
+  @Test
+  void aHandlerThatScansARangeWithRowsOfItsOwnReproducesItsRecord() {
+    inShop(
+        "queue",
+        shop -> {
+          for (int place = 3; place < 9; place++) {
+            shop.as("ann").insert(SLIP, "front/" + place, Map.of());
+          }
+          shop.as("bot").set(PRICE, "tea", 1L);
+          assertThat(sell(shop, 1)).isEqualTo(3);
+
+          shop.revoke("bot");
+
+          assertThat(shop.decisions()).isEmpty();
+          assertThat(shop.get(TOTAL, "front")).isEqualTo(30);
         });
   }
 

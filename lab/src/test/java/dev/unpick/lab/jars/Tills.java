@@ -98,7 +98,8 @@ public final class Tills implements ServiceProvider {
       case "constantClock" -> (_, _) -> Instant.now(Constant.CLOCK).getEpochSecond();
       case "calendars" -> (context, _) -> Calendars.lateness(context);
       case "zone" -> (context, count) -> price(context) * count + Zoned.hour();
-      case "hashed" -> (_, _) -> Hashed.size();
+      case "locale" -> (context, count) -> price(context) * count + Localised.decimalSign();
+      case "queue" -> Queue::total;
       case "copied" -> (_, _) -> Referred.copiedDigits();
       case "keptRead" -> KeptRead::total;
       case "property" -> (context, count) -> price(context) * count + Property.surcharge();
@@ -227,9 +228,19 @@ public final class Tills implements ServiceProvider {
     }
   }
 
-  private static final class Hashed {
-    static long size() {
-      return new HashSet<>(List.of(Thread.State.values())).size();
+  /** Like the hash of a record with an enum, this differs by process and no name gives it away. */
+  private static final class Localised {
+    static long decimalSign() {
+      return String.format("%.1f", 0.5).charAt(1);
+    }
+  }
+
+  private static final class Queue {
+    static long total(Context context, long count) {
+      context.row(SLIP, "front/2").insert();
+      context.row(SLIP, "front/3").delete();
+      var next = new HashSet<>(context.scan(SLIP, "front/1", "front0", 3));
+      return price(context) * count * next.size();
     }
   }
 

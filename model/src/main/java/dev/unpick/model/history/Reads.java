@@ -5,6 +5,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,30 @@ public record Reads(List<Local> rows, List<Guard> guards, List<Scan> scans, List
       List<String> keys = scan.answer(table, from, to, limit);
       if (keys != null) {
         return keys;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * The same for a handler's scan, which asks for more keys than it uses if it has inserted or
+   * deleted rows in the range. The record has only those that it used.
+   *
+   * @param end where the scan ends if it gets these keys
+   */
+  public @Nullable List<String> scanned(
+      int table, String from, String to, int limit, Function<List<String>, String> end) {
+    List<String> all = keys(table, from, to, limit);
+    if (all != null) {
+      return all;
+    }
+    for (Scan scan : scans) {
+      if (scan.table == table && scan.from.equals(from)) {
+        // Release 0.3.0 ended the scan of a prefix a little sooner.
+        boolean isWholePrefix = scan.to.equals(from + Character.MAX_VALUE);
+        if (isWholePrefix || end.apply(scan.keys).compareTo(scan.to) <= 0) {
+          return scan.keys;
+        }
       }
     }
     return null;

@@ -19,9 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Whether the classes that one jar has loaded so far could give a handler something that changes
- * from run to run, or from process to process. If so, the engine runs its handlers twice and
- * compares, so that a cache or a meter passes and a counter does not. A repair also checks that
- * they still reproduce their records.
+ * from run to run. If so, the engine runs its handlers twice and compares, so that a cache or a
+ * meter passes and a counter does not.
  */
 public final class OutsideState {
   private static final Logger LOG = LoggerFactory.getLogger(OutsideState.class);
@@ -49,27 +48,13 @@ public final class OutsideState {
               + "|java/lang/reflect/Field\\.set.*|java/util/(Gregorian)?Calendar\\..*"
               + "|java/io/(RandomAccess)?File.*|java/nio/(file|channels)/.*|javax/crypto/.*");
 
-  /** These are steady within a process: its time zone, and the order of identity hashes. */
-  private static final Pattern BY_PROCESS =
-      Pattern.compile(
-          "java/(text/\\w*(Date|Message)Format|sql/(Date|Time|Timestamp)|util/(Date|Formatter))\\..*"
-              + "|java/util/(concurrent/Concurrent|Weak)?Hash(Map|Set|table)\\..*"
-              + "|java/util/stream/Collectors\\.(to(Concurrent)?(Map|Set)|groupingBy).*"
-              + "|java/(lang/(Object|Enum)\\.hashCode|util/(Objects|Arrays)\\.hash).*");
-
   /** The first sign that the jar could keep state, or null. */
   private volatile @Nullable String reach;
-
-  private volatile boolean byProcess;
 
   /** The provider's, which is the first class that is loaded. */
   private @Nullable String ownPackage;
 
   OutsideState() {}
-
-  boolean variesByProcess() {
-    return byProcess;
-  }
 
   @Nullable String reach() {
     return reach;
@@ -93,14 +78,6 @@ public final class OutsideState {
     }
     if (reach == null) {
       signOfState(model).ifPresent(sign -> found(name, sign));
-    }
-    if (reach == null && !byProcess) {
-      byProcess =
-          mentions(
-              model,
-              entry ->
-                  entry instanceof MemberRefEntry it
-                      && BY_PROCESS.matcher(signature(it)).matches());
     }
     return inPackage.equals(ownPackage)
         || mentions(

@@ -70,11 +70,6 @@ final class Watch<I> implements Handler.Body<I>, Watched {
   }
 
   @Override
-  public boolean mayDependOnItsProcess() {
-    return mayKeepState() || jar.variesByProcess();
-  }
-
-  @Override
   public StatefulHandlerCheck bar() {
     return bar;
   }

@@ -9,6 +9,7 @@ import dev.unpick.model.history.Run;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -73,9 +74,13 @@ final class RecordedSource implements Source {
 
   @Override
   public List<String> keys(int table, String from, String to, int limit) {
-    List<String> seen = reads.keys(table, from, to, limit);
-    // Release 0.3.0 ended the scan of a prefix a little sooner.
-    seen = seen != null ? seen : reads.keys(table, from, from + Character.MAX_VALUE, limit);
+    return scan(table, from, to, limit, _ -> to);
+  }
+
+  @Override
+  public List<String> scan(
+      int table, String from, String to, int limit, Function<List<String>, String> end) {
+    List<String> seen = reads.scanned(table, from, to, limit, end);
     if (seen == null) {
       throw new Unknown();
     }

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a handler on what an action's record says it saw. That tests whether a release can stand in
- * for code that was never kept, as for history from release 0.3.0, and whether a handler that could
- * depend on something outside its context does.
+ * for code that was never kept, as for history from release 0.3.0, and whether a handler depends on
+ * something outside its context.
  */
 public final class Reproduction {
   public static final String STRAYS =
@@ -27,12 +27,14 @@ public final class Reproduction {
 
   private Reproduction() {}
 
-  /** Ask once the program has run. It costs nothing for code that has nothing else to depend on. */
+  /**
+   * Whether a jar's handler does something else in this process. Its classes cannot tell: an
+   * identity hash or the default locale may come in through any record, library or JDK method.
+   */
   public static boolean strays(Executor executor, Program program, Revised stored, Source others) {
     return program instanceof Program.Handled<?> handled
         && handled.handler().version() == stored.action().version()
-        && handled.handler().body() instanceof Watched watched
-        && watched.mayDependOnItsProcess()
+        && handled.handler().body() instanceof Watched
         && fails(executor, handled.release(), stored, others);
   }
 

@@ -13,11 +13,6 @@ public interface Watched {
   /** Ask after a run, which may have loaded more of the code. */
   boolean mayKeepState();
 
-  /** Whether another process might run it differently, even if this one never does. */
-  default boolean mayDependOnItsProcess() {
-    return mayKeepState();
-  }
-
   /** The same for all its runs. */
   StatefulHandlerCheck bar();
 }

@@ -173,18 +173,10 @@ final class SeenValues {
     @Override
     public List<String> scan(
         int table, String from, String to, int limit, Function<List<String>, String> end) {
-      for (Reads.Scan scan : reads.scans()) {
-        // Release 0.3.0 ended the scan of a prefix a little sooner.
-        boolean isWholePrefix = scan.to().equals(from + Character.MAX_VALUE);
-        if (scan.table() == table
-            && scan.from().equals(from)
-            && scan.to().compareTo(to) < 0
-            && (isWholePrefix || end.apply(scan.keys()).compareTo(scan.to()) <= 0)
-            && !isUpdated(own(new RowRef(table, from), 0))) {
-          return scan.keys();
-        }
-      }
-      return keys(table, from, to, limit);
+      List<String> seen = reads.scanned(table, from, to, limit, end);
+      return seen == null || isUpdated(own(new RowRef(table, from), 0))
+          ? now.keys(table, from, to, limit)
+          : seen;
     }
 
     @Override

@@ -1,0 +1,15 @@
+# A hash that differs between processes changed a replay, and nobody was asked
+
+**Found by** an outside check of the core, by a model.
+
+**How it showed.** A handler picked a dock by the `hashCode` of a record with an enum. After a restart, a repair of the cost moved the parcel to another dock.
+
+**Cause.** A repair checked that a handler still reproduces its record only if the jar named something on a list, such as `HashMap` or `Enum.hashCode`. This call names the record.
+
+**Fix.** The list is gone, and a repair checks the record of every jar's handler.
+
+**Not chosen.** A longer list. `String.format`, `toLowerCase`, an object in a concatenation and a decoded input all bring the process in, and the next one would again be a silent wrong value.
+
+**Test.** `JarHandlerTest.aRepairChecksTheRecordOfAJarThatShowsNoSignOfItsProcess`, seen to fail.
+
+**Cost.** A replay runs the handler twice in a jar that had nothing on the list. Any jar with a `HashMap` paid that already.
