@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Edit;
+import dev.unpick.attach.journal.FormerKeys;
 import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.attach.setup.Sessions;
@@ -41,6 +42,10 @@ final class Erasure {
   private final Set<RowName> gone = new HashSet<>();
 
   private final Set<RowName> alive = new HashSet<>();
+
+  /** The oids of the tables in which it has deleted. */
+  private final Set<Long> tables = new HashSet<>();
+
   private long since;
   private long through;
   private long deleted;
@@ -75,13 +80,13 @@ final class Erasure {
       if (!tryDeleting() && xids.isEmpty()) {
         return;
       }
-      boolean searches = round == 0 && !places.stream().allMatch(Place::isByPrimaryKey);
-      long from = searches && refusal.isEmpty() ? 0 : through + 1;
+      long from = through + 1;
       through = packer.pack();
       journal.scan(from, through, null, this::take);
     }
     if (refusal.isEmpty()) {
       places.forEach(place -> gone.addAll(place.names()));
+      search();
       gone.removeAll(alive);
       refusal = alive.isEmpty() ? "" : "Some rows are inserted again and again";
     }
@@ -134,7 +139,7 @@ final class Erasure {
     for (Place place : places) {
       String found =
           "select pg_catalog.count(distinct t.%s) from %s".formatted(place.column, place.rows);
-      rowless += place.keys.size() - (int) sql.number(found, order.keys());
+      rowless += place.keys - (int) sql.number(found, order.keys());
     }
     sql.texts(
         IntStream.range(0, places.size())
@@ -160,23 +165,54 @@ final class Erasure {
     return commit.number() > since && xids.contains(commit.xid());
   }
 
-  private void take(Commit commit) {
-    boolean isOwn = isOwn(commit);
+  private void take(Commit commit) throws SQLException {
+    for (Place place : places) {
+      place.match.learn(sql, List.of(commit));
+    }
     for (Edit edit : commit.edits()) {
       RowName row = edit.row();
       alive.remove(row);
       if (edit.after() != null) {
         gone.remove(row);
-        if (places.stream().anyMatch(it -> it.has(edit.layout(), edit.after()))) {
+        if (places.stream().anyMatch(it -> isAlive(edit, it.match))) {
           alive.add(row);
         }
-      } else if (isOwn
-          || (refusal.isEmpty()
-              && places.stream().anyMatch(it -> it.has(edit.layout(), edit.before())))) {
+      } else if (isOwn(commit)) {
         gone.add(row);
-        deleted += isOwn ? 1 : 0;
+        tables.add(edit.layout().rel());
+        deleted++;
       }
     }
+  }
+
+  private static boolean isAlive(Edit edit, Match match) {
+    return match.has(edit.layout(), edit.after()) && !match.columns.hasEnded(edit.layout());
+  }
+
+  /** Adds the rows that only the journal has. It reads all of that only if it must. */
+  private void search() throws SQLException {
+    places.forEach(place -> tables.add(place.rel));
+    List<Cascade> cascades = Cascade.from(sql, packer.layouts(), List.copyOf(tables));
+    if (!cascades.isEmpty() || !places.stream().allMatch(Place::isNamedByKeys) || mayHaveMoved()) {
+      List<Match> named = places.stream().map(it -> it.match).toList();
+      gone.addAll(new Search(journal, named, cascades, this::isOwn).through(through));
+    }
+  }
+
+  /** Whether one of the rows came to its key from another, or by an undo. */
+  private boolean mayHaveMoved() throws SQLException {
+    var moves = new ArrayList<RowName>();
+    journal.scan(
+        0,
+        through,
+        gone,
+        commit ->
+            commit.edits().stream()
+                .filter(it -> FormerKeys.isMove(it) || (commit.isUndo() && it.before() == null))
+                .map(Edit::row)
+                .filter(gone::contains)
+                .forEach(moves::add));
+    return !moves.isEmpty();
   }
 
   private void finish() throws SQLException {

@@ -1,6 +1,5 @@
 package dev.unpick.attach.journal;
 
-import dev.unpick.model.Hashes;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.RowName;
 import dev.unpick.model.attach.Sync;
@@ -35,7 +34,7 @@ public record Journal(Sql sql, Layouts layouts) {
   private static final int BYTES_PER_FETCH = 8 << 20;
 
   static int hashOf(RowName row) {
-    return (int) Hashes.of(row.table(), row.key());
+    return (int) FormerKeys.hashOf(row);
   }
 
   public long last() throws SQLException {
@@ -88,6 +87,23 @@ public record Journal(Sql sql, Layouts layouts) {
         number,
         CHUNKS_PER_QUERY);
     return commits;
+  }
+
+  /** Some commits up to a number, the latest first. None if there are no more. */
+  public List<Commit> upTo(long number) throws SQLException {
+    var commits = new ArrayList<Commit>();
+    sql.forEach(
+        """
+        select body, format from (
+          select last, body, format, sum(octet_length(body)) over (order by last desc) - octet_length(body) as after
+          from (select * from unpick.journal where last <= (select min(last) from unpick.journal where last >= ?)
+            order by last desc limit ?) page) sized
+        where after < 65536 order by last
+        """,
+        row -> unpack(row, 0, number, commits::add),
+        number,
+        CHUNKS_PER_QUERY);
+    return commits.reversed();
   }
 
   /**

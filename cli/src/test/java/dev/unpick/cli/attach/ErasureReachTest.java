@@ -1,0 +1,176 @@
+package dev.unpick.cli.attach;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.TimeRange;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An erasure finds the rows that only the journal has. Hers say "secret", and others' "other". */
+final class ErasureReachTest extends OnPostgres {
+  private static final String ACCOUNTS =
+      """
+      create table accounts (mail text primary key, street text, seen int default 0);
+      insert into accounts values ('ann', 'secret'), ('bob', 'other'), ('cy', 'other too');
+      """;
+
+  private static final String FAMILY =
+      """
+      create table customers (id int primary key, name text);
+      create table orders (id int primary key, customer int references customers on delete cascade, note text);
+      create table lines (id int primary key, ord int references orders on delete cascade, note text);
+      insert into customers values (7, 'secret'), (8, 'other');
+      insert into orders values (1, 7, 'secret'), (2, 8, 'other');
+      insert into lines values (1, 1, 'secret'), (2, 2, 'other');
+      """;
+
+  private void erase(String key, String place) throws SQLException {
+    shop.settle();
+    assertThat(history()).contains("secret");
+    long id = shop.unpick.startErasing(List.of("shop." + place), key).id();
+    shop.settle();
+    assertThat(shop.unpick.erasure(id).refused()).isEmpty();
+    assertThat(history()).doesNotContain("secret");
+  }
+
+  private String history() {
+    return Json.write(shop.inspect().exportHistory("shop", TimeRange.ALL, Paging.first(100)));
+  }
+
+  private void undoTheBot() throws SQLException {
+    shop.revoke("bot");
+    assertThat(shop.inspect().decisionGroups(DecisionFilter.OPEN)).isEmpty();
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "update accounts set mail = mail || '2', seen = 1",
+        "update accounts set mail = mail || '1'; update accounts set mail = translate(mail, '1', '2')",
+        "do $$ begin update accounts set mail = mail || '2' where mail <> 'cy'; delete from accounts where mail = 'cy'; end $$"
+      })
+  void herFormerKeysGoToo(String change) throws Exception {
+    attach(ACCOUNTS);
+    shop.as("bot", change.split("; (?=update)"));
+    erase("ann2", "accounts");
+    undoTheBot();
+    assertThat(shop.rows("accounts")).containsExactly("(bob,other,0)", "(cy,\"other too\",0)");
+  }
+
+  @Test
+  void soDoTheKeysThatAnUndoHasTakenFromHer() throws Exception {
+    attach(ACCOUNTS);
+    shop.as("bot", "update accounts set mail = mail || '1'", "update accounts set mail = mail || '2'");
+    shop.revoke("bot");
+    erase("ann", "accounts");
+    shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+    assertThat(shop.admin.texts("select mail from accounts order by 1")).containsExactly("bob12", "cy12");
+  }
+
+  @Test
+  void aFormerKeyThatAnotherHasTakenKeepsItsHistory() throws Exception {
+    attach(ACCOUNTS);
+    shop.as(
+        "clerk",
+        "update accounts set mail = 'ann2' where mail = 'ann'",
+        "insert into accounts values ('ann', 'other ann')");
+    shop.as("bot", "delete from accounts where mail = 'ann'");
+    shop.unpick.startErasing(List.of("shop.accounts"), "ann2");
+    shop.settle();
+    undoTheBot();
+    assertThat(shop.rows("accounts")).hasSize(3).allMatch(it -> it.contains("other"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "text collate any_case, Ann, aNN, bob",
+    "numeric, 7.50, 7.5, 8",
+    "char(6), ann, ann, bob",
+    "interval, 24:00:00, 1 day, 2 days"
+  })
+  void aKeyIsComparedByItsColumnsOwnEquality(String type, String stored, String given, String other)
+      throws Exception {
+    attach(
+        """
+        create collation any_case (provider = icu, locale = '@colStrength=secondary', deterministic = false);
+        create table users (id %s primary key, street text);
+        insert into users values ('%s', 'secret'), ('%s', 'other')
+        """
+            .formatted(type, stored, other));
+    shop.as("bot", "delete from users");
+    erase(given, "users");
+    undoTheBot();
+    assertThat(shop.admin.texts("select street from users")).containsExactly("other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "delete from customers",
+        "delete from orders",
+        "delete from lines; delete from orders; delete from customers"
+      })
+  void whatHerDeleteWouldHaveCascadedToGoesToo(String deletes) throws Exception {
+    attach(FAMILY);
+    shop.as("bot", deletes.split("; "));
+    erase("7", "customers");
+    undoTheBot();
+    assertThat(shop.rows("lines")).containsExactly("(2,2,other)");
+  }
+
+  @Test
+  void aCascadeIsFollowedThroughATransactionsParts() throws Exception {
+    attach(FAMILY + "insert into lines select n, 1, 'secret' from generate_series(3, 1500) n");
+    shop.as("bot", "delete from customers");
+    shop.unpick.startErasing(List.of("shop.customers"), "7");
+    shop.settle();
+    undoTheBot();
+    assertThat(shop.rows("lines")).containsExactly("(2,2,other)");
+  }
+
+  @Test
+  void aRowThatCameBackAndWentToAnotherKeepsItsChildren() throws Exception {
+    attach(FAMILY);
+    shop.as("bot", "delete from lines");
+    shop.as("pool", "delete from orders");
+    shop.revoke("pool");
+    shop.as("clerk", "update orders set customer = 8");
+    shop.unpick.startErasing(List.of("shop.customers"), "7");
+    shop.settle();
+    undoTheBot();
+    assertThat(shop.rows("lines")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          notes:customer | 7 | alter table notes alter tags type jsonb using tags::jsonb
+          notes:owner | 7 | alter table notes alter customer type int using nullif(customer, 'x')::int; alter table notes rename customer to owner
+          notes | 1 | create table copy (like notes including all); insert into copy table notes; drop table notes; alter table copy rename to notes
+          notes:customer | 7 | create table copy (like notes including all); insert into copy table notes; alter table notes rename to old; alter table copy rename to notes
+          """)
+  void everyGenerationOfTheTableIsReached(String place, String key, String migration)
+      throws Exception {
+    attach("create table notes (id int primary key, customer text, body text, tags text)");
+    shop.as(
+        "clerk",
+        "insert into notes values (1, '7', 'secret', '[]')",
+        "insert into notes values (2, '8', 'other', '[]'), (3, 'x', 'other', '[]')");
+    shop.admin.script(migration);
+    erase(key, place);
+    assertThat(history()).contains("other");
+    assertThat(shop.admin.texts("select id from notes order by 1")).containsExactly("2", "3");
+    assertThat(shop.faults()).isEmpty();
+  }
+}
