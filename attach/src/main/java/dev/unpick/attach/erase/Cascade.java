@@ -34,7 +34,8 @@ record Cascade(Columns parent, Match children) {
     var keys = new ArrayList<Key>();
     sql.forEach(
         REACHED,
-        row -> keys.add(new Key(row.getLong(1), Sql.texts(row, 2), row.getLong(3), Sql.texts(row, 4))),
+        row ->
+            keys.add(new Key(row.getLong(1), Sql.texts(row, 2), row.getLong(3), Sql.texts(row, 4))),
         tables);
     var cascades = new ArrayList<Cascade>();
     for (Key key : keys) {

@@ -59,7 +59,11 @@ record KeyType(long oid, String name, boolean isEnum, String collation, String p
         row ->
             found.add(
                 new KeyType(
-                    row.getLong(1), row.getString(2), row.getBoolean(3), row.getString(4), row.getString(5))),
+                    row.getLong(1),
+                    row.getString(2),
+                    row.getBoolean(3),
+                    row.getString(4),
+                    row.getString(5))),
         rel,
         column);
     return found.getFirst();
@@ -67,7 +71,8 @@ record KeyType(long oid, String name, boolean isEnum, String collation, String p
 
   /** Whether a column's texts in the journal can be compared with the keys' as they are. */
   boolean hasOneSpellingIn(Layout.Column column) {
-    return isEnum || (column.type() == oid && collation.isEmpty() && SPELLED_ONE_WAY.contains(name));
+    return isEnum
+        || (column.type() == oid && collation.isEmpty() && SPELLED_ONE_WAY.contains(name));
   }
 
   /**
@@ -83,18 +88,24 @@ record KeyType(long oid, String name, boolean isEnum, String collation, String p
     }
     String cells =
         IntStream.range(0, types.size())
-            .mapToObj(at -> "(texts ->> %d)::%s%s".formatted(at, types.get(at).name, types.get(at).collation))
+            .mapToObj(
+                at ->
+                    "(texts ->> %d)::%s%s"
+                        .formatted(at, types.get(at).name, types.get(at).collation))
             .collect(joining(", "));
     String query =
         """
         select place from pg_catalog.jsonb_array_elements(?::jsonb) with ordinality given (texts, place)
-        where (%1$s) in (select %1$s from pg_catalog.jsonb_array_elements(?::jsonb) texts)
+        where (%1$s) in (select %1$s from pg_catalog.jsonb_array_elements(?::jsonb) wanted (texts))
         """
             .formatted(cells);
     Sql.Step ask =
         () ->
             sql.forEach(
-                query, row -> equal.add(rows.get(row.getInt(1) - 1)), Json.write(rows), Json.write(wanted));
+                query,
+                row -> equal.add(rows.get(row.getInt(1) - 1)),
+                Json.write(rows),
+                Json.write(wanted));
     SQLException refusal = sql.refusalOf(() -> Sessions.onPath(sql, types.getFirst().path, ask));
     if (refusal != null && rows.size() > 1) {
       equal.addAll(equalToAny(sql, types, rows.subList(0, rows.size() / 2), wanted));

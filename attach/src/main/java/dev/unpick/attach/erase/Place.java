@@ -1,6 +1,5 @@
 package dev.unpick.attach.erase;
 
-
 import dev.unpick.attach.journal.Image;
 import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.journal.Layouts;
@@ -80,11 +79,14 @@ final class Place {
     column = Sql.quote(target.name);
     KeyType type = KeyType.of(sql, rel, target.name);
     path = type.path();
-    rows = "%s t where t.%s::%s in (%s)".formatted(target.table, column, type.name(), type.values());
+    rows =
+        "%s t where t.%s::%s in (%s)".formatted(target.table, column, type.name(), type.values());
     match = new Match(columns, List.of(type));
     try {
       Sessions.onPath(
-          sql, path, () -> type.spell(sql, given, name).forEach(it -> match.values.add(List.of(it))));
+          sql,
+          path,
+          () -> type.spell(sql, given, name).forEach(it -> match.values.add(List.of(it))));
     } catch (SQLException e) {
       if (String.valueOf(e.getSQLState()).matches("2[23].*")) {
         throw new Refused("A key is no %s, which %s needs".formatted(type.name(), name));

@@ -29,7 +29,9 @@ final class Search {
     }
   }
 
-  /** A row that an undo deleted as it brought a found row back, and any such key that it had next. */
+  /**
+   * A row that an undo deleted as it brought a found row back, and any such key that it had next.
+   */
   private record Detour(Spot deleted, Edit edit, List<Detour> later) {}
 
   private final Journal journal;
@@ -48,7 +50,10 @@ final class Search {
 
   private final Map<RowName, Detour> detours = new HashMap<>();
 
-  /** In this transaction, the {@linkplain FormerKeys#hashOf hashes} of keys that found rows have left. */
+  /**
+   * In this transaction, the {@linkplain FormerKeys#hashOf hashes} of keys that found rows have
+   * left.
+   */
   private final Set<Long> left = new HashSet<>();
 
   /** The same for the rows of detours. */
@@ -141,7 +146,8 @@ final class Search {
 
   private boolean isLeftBehind(Edit edit) {
     Layout layout = edit.layout();
-    return matches.stream().anyMatch(it -> it.columns.hasEnded(layout) && it.has(layout, edit.after()));
+    return matches.stream()
+        .anyMatch(it -> it.columns.hasEnded(layout) && it.has(layout, edit.after()));
   }
 
   private void takeDelete(Commit commit, Edit edit, Spot spot) {
@@ -179,7 +185,8 @@ final class Search {
     for (int index = 0; index < undo.edits().size(); index++) {
       Edit edit = undo.edits().get(index);
       if (edit.after() == null && edit.layout().generation() == table) {
-        detours.putIfAbsent(edit.row(), new Detour(new Spot(undo.number(), index), edit, List.of()));
+        detours.putIfAbsent(
+            edit.row(), new Detour(new Spot(undo.number(), index), edit, List.of()));
       }
     }
   }
@@ -201,7 +208,8 @@ final class Search {
   private void dropThoseThatWentOn(Commit commit) {
     for (int index = 0; index < commit.edits().size(); index++) {
       RowName row = commit.edits().get(index).row();
-      if (found.containsKey(row) && requireNonNull(found.get(row)).isBefore(new Spot(commit.number(), index))) {
+      if (found.containsKey(row)
+          && requireNonNull(found.get(row)).isBefore(new Spot(commit.number(), index))) {
         found.remove(row);
         if (commit.isUndo()) {
           restored.add(row);

@@ -28,9 +28,6 @@ public final class InboxReader {
 
   private static final String AGAIN = "=";
 
-  /** Of the cells that witnesses show. A sum that lacks its rows is not explained. */
-  private static final int CELLS_SEEN = 4000;
-
   /** A sent row's values are reported whole, and a report has less room than a part. */
   private static final int SENT_WEIGHT = 32;
 
@@ -166,12 +163,9 @@ public final class InboxReader {
   }
 
   private void witness(@Nullable Layout table, Inbox.Texts texts) {
-    if (table != null
-        && table.body().rules() != null
-        && texts.readable()
-        && seenCells < CELLS_SEEN) {
-      List<Edit> rows = Witness.rows(table, texts.now());
-      seenCells += rows.size() * (table.body().rules().read().size() + 1);
+    if (table != null && table.body().rules() != null && seenCells < Witness.MOST_CELLS) {
+      List<Edit> rows = Witness.rows(table, texts.readable() ? texts.now() : Witness.FAILED);
+      seenCells += rows.stream().mapToInt(Witness::cellsOf).sum();
       seen.addAll(rows);
     }
   }
@@ -212,7 +206,7 @@ public final class InboxReader {
           entry);
     } else {
       early.take(new Edit(layout, before, null, Intent.NONE), entry);
-      early.take(new Edit(layout, null, after, Intent.naming(layout.body().key()), sends), entry);
+      early.take(new Edit(layout, null, after, Intent.moving(layout, before), sends), entry);
     }
     return true;
   }

@@ -16,7 +16,11 @@ import java.util.TreeMap;
  * @param formerKey for the insert that stands for a change of key, see {@link FormerKeys}. Or 0
  */
 public record Intent(
-    List<Integer> named, Map<Integer, Increment> added, boolean blind, List<Integer> perhaps, long formerKey) {
+    List<Integer> named,
+    Map<Integer, Increment> added,
+    boolean blind,
+    List<Integer> perhaps,
+    long formerKey) {
   static final Intent NONE = naming(List.of());
 
   Intent(List<Integer> named, Map<Integer, Increment> added, boolean blind, List<Integer> perhaps) {
@@ -44,6 +48,11 @@ public record Intent(
     for (int slot : in.list(Decoder::count)) {
       added.put(slot, format == 1 ? Increment.PLAIN : Increment.read(in));
     }
-    return new Intent(named, added, in.flag(), format < 4 ? List.of() : in.list(Decoder::count), format < 5 ? 0 : in.number());
+    return new Intent(
+        named,
+        added,
+        in.flag(),
+        format < 4 ? List.of() : in.list(Decoder::count),
+        format < 5 ? 0 : in.number());
   }
 }

@@ -8,6 +8,7 @@ import dev.unpick.attach.journal.Image;
 import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.journal.TableRules;
 import dev.unpick.attach.journal.Values;
+import dev.unpick.attach.journal.Witness;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.RowChange;
 import dev.unpick.model.attach.RowName;
@@ -45,7 +46,12 @@ public final class CommitSources {
     commit.seen().forEach(row -> found.add(row, row.after()));
     return found.read.isEmpty()
         ? null
-        : new Sources(List.copyOf(found.read), found.seen, List.copyOf(found.links));
+        : new Sources(
+            List.copyOf(found.read),
+            found.seen,
+            List.copyOf(found.links),
+            Witness.isPartial(commit) ? true : null,
+            commit.isUndo() ? commit.reaches() : null);
   }
 
   private void add(Edit edit, @Nullable Image shown) {

@@ -55,8 +55,10 @@ final class ErasureReachTest extends OnPostgres {
   @ValueSource(
       strings = {
         "update accounts set mail = mail || '2', seen = 1",
-        "update accounts set mail = mail || '1'; update accounts set mail = translate(mail, '1', '2')",
-        "do $$ begin update accounts set mail = mail || '2' where mail <> 'cy'; delete from accounts where mail = 'cy'; end $$"
+        "update accounts set mail = mail || '1'; update accounts set mail = translate(mail, '1',"
+            + " '2')",
+        "do $$ begin update accounts set mail = mail || '2' where mail <> 'cy'; delete from"
+            + " accounts where mail = 'cy'; end $$"
       })
   void herFormerKeysGoToo(String change) throws Exception {
     attach(ACCOUNTS);
@@ -69,11 +71,13 @@ final class ErasureReachTest extends OnPostgres {
   @Test
   void soDoTheKeysThatAnUndoHasTakenFromHer() throws Exception {
     attach(ACCOUNTS);
-    shop.as("bot", "update accounts set mail = mail || '1'", "update accounts set mail = mail || '2'");
+    shop.as(
+        "bot", "update accounts set mail = mail || '1'", "update accounts set mail = mail || '2'");
     shop.revoke("bot");
     erase("ann", "accounts");
     shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
-    assertThat(shop.admin.texts("select mail from accounts order by 1")).containsExactly("bob12", "cy12");
+    assertThat(shop.admin.texts("select mail from accounts order by 1"))
+        .containsExactly("bob12", "cy12");
   }
 
   @Test

@@ -175,6 +175,7 @@ public final class CellTable {
   /** One of its cells. */
   final class Slot {
     private final Row page;
+    private final int place;
     private final Field<String> text;
     private final Field<Long> counter;
 
@@ -183,14 +184,22 @@ public final class CellTable {
 
     private Slot(Row page, Shape.Column cell) {
       this.page = page;
-      text = texts.get(cell.slot() % SLOTS);
-      counter = counters.get(cell.slot() % SLOTS);
+      place = cell.slot() % SLOTS;
+      text = texts.get(place);
+      counter = counters.get(place);
       scale = requireNonNullElse(cell.scale(), CellChange.ANY_SCALE);
     }
 
     @Nullable String get() {
       String held = page.find(text).orElse(null);
       return scale < 0 ? held : joined(page.has(text), held, page.get(counter), scale);
+    }
+
+    /**
+     * False if no baseline has filled it, as in a row that was deleted before it had the column.
+     */
+    boolean isKnown() {
+      return Cells.has(page.find(known).orElse(0L), place);
     }
 
     void set(@Nullable String value) {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param rule its place in {@link Ruled#rules}
  * @param joined for each of the rule's {@linkplain Rule#others other tables}
  * @param written what the transaction left in the cell
- * @param held with {@link Fit#DIFFERS}, what the rule gave from the database's own values
+ * @param held with {@link Fit#DIFFERS} or {@link Fit#PARTIAL}, what the rule gave from the
+ *     database's own values
  * @param repeated true if it saved a parent's value unchanged. A save of the whole row does that,
  *     whatever the parent holds by now, and so does a job that works the value out again
  */
@@ -27,7 +28,14 @@ public record Derivation(
     COUNTS,
     DIFFERS,
     /** It has not been tried, or could not be. */
-    UNKNOWN
+    UNKNOWN,
+    /** A sum that may lack rows which have never changed. Those that it has can still be wrong. */
+    PARTIAL;
+
+    /** Whether all that the rule reads was known. */
+    boolean hasSources() {
+      return this == COUNTS || this == DIFFERS;
+    }
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.unpick.model.attach;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -53,6 +54,25 @@ public record Expression(
   /** Those that it reads, each as often as it does. */
   public Stream<Expression> columns() {
     return op == Op.COLUMN ? Stream.of(this) : operands().stream().flatMap(Expression::columns);
+  }
+
+  /**
+   * Whether it is one sum of its children's own columns, give or take other values. If some of the
+   * children then give its result, the rest add up to nothing whatever a repair changes elsewhere.
+   */
+  @JsonIgnore
+  public boolean isPlainSum() {
+    List<Expression> sums = operands().stream().filter(Expression::hasSum).toList();
+    return switch (op) {
+      case SUM -> columns().allMatch(it -> Objects.equals(it.table, table));
+      case ADD, SUBTRACT -> sums.size() == 1 && sums.getFirst().isPlainSum();
+      case COALESCE -> sums.size() == 1 && operands().getFirst().isPlainSum();
+      case NUMBER, COLUMN, MULTIPLY, ROUND -> false;
+    };
+  }
+
+  private boolean hasSum() {
+    return op == Op.SUM || operands().stream().anyMatch(Expression::hasSum);
   }
 
   private List<Expression> operands() {

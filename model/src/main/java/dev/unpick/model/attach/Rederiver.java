@@ -2,6 +2,7 @@ package dev.unpick.model.attach;
 
 import dev.unpick.model.Hashes;
 import dev.unpick.sdk.Context;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,9 @@ final class Rederiver implements Evaluation.Rows {
   /** What a person is to be asked about, and why. */
   record Trouble(String subject, String detail) {}
 
+  /** Ends the reason for which a value stands, if its rule has none to give in its place. */
+  static final String NO_RESULT = "its rule cannot be worked out there";
+
   private final CellTable cells;
   private final Context context;
   private final Findings findings;
@@ -41,6 +45,9 @@ final class Rederiver implements Evaluation.Rows {
 
   /** The cells that the transaction has added to. */
   final Set<Cell> added = new HashSet<>();
+
+  /** A rule that was tried on the database's values has no result from the right ones. */
+  boolean lacksAResult;
 
   @Nullable Trouble unexplained;
   @Nullable Trouble unsent;
@@ -73,9 +80,8 @@ final class Rederiver implements Evaluation.Rows {
       return;
     }
     Evaluation.Result right =
-        derivation.fit() == Derivation.Fit.UNKNOWN
-            ? null
-            : Evaluation.of(rule, derivation, this).orElse(null);
+        derivation.fit().hasSources() ? Evaluation.of(rule, derivation, this).orElse(null) : null;
+    lacksAResult |= right == null && derivation.fit().hasSources();
     var cell = new Cell(row, rule.column().slot());
     boolean counts = derivation.fit() == Derivation.Fit.COUNTS;
     if (derivation.repeated() != null && as != Recast.RULES) {
@@ -118,7 +124,7 @@ final class Rederiver implements Evaluation.Rows {
           right,
           derivation.fit() == Derivation.Fit.DIFFERS
               ? "its rule does not count for it. What the rule reads was wrong"
-              : "its rule cannot be worked out there");
+              : NO_RESULT);
     }
   }
 
@@ -135,7 +141,7 @@ final class Rederiver implements Evaluation.Rows {
   /** A rule that could not be tried is no finding by itself, but names those that there are. */
   private void doubt(
       Rule rule, Derivation derivation, Evaluation.@Nullable Result right, String why) {
-    if (derivation.fit() != Derivation.Fit.UNKNOWN) {
+    if (derivation.fit().hasSources() || hasWrongPart(rule, derivation)) {
       String shown = right == null ? derivation.written() : right.text();
       findings.value(named(rule, derivation), rule.column(), derivation.written(), shown);
     }
@@ -146,6 +152,13 @@ final class Rederiver implements Evaluation.Rows {
               "What it wrote to %s of %s stands, since %s"
                   .formatted(rule.target(), derivation.key(), why));
     }
+  }
+
+  private boolean hasWrongPart(Rule rule, Derivation derivation) {
+    return derivation.fit() == Derivation.Fit.PARTIAL
+        && Evaluation.of(rule, derivation, this)
+            .filter(part -> rule.agrees(derivation.held(), part.text()))
+            .isEmpty();
   }
 
   private static RowChange named(Rule rule, Derivation derivation) {
@@ -192,7 +205,11 @@ final class Rederiver implements Evaluation.Rows {
     CellTable.Slot slot = cells.new RightRow(context, row).slot(column);
     String text = slot.get();
     note(row, String.valueOf(text));
-    return Optional.of(new Evaluation.Result(text));
+    BigDecimal number = CellChange.number(text);
+    boolean looksEmpty = text == null || (number != null && number.signum() == 0);
+    return looksEmpty && !slot.isKnown()
+        ? Optional.empty()
+        : Optional.of(new Evaluation.Result(text));
   }
 
   private void note(RowName row, String value) {

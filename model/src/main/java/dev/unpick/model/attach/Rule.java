@@ -36,6 +36,10 @@ public record Rule(
     return tables.subList(1, tables.size());
   }
 
+  public boolean sums() {
+    return others().stream().anyMatch(Table::children);
+  }
+
   /** As {@code table.column}. */
   public String target() {
     return own().name() + "." + column.name();

@@ -31,23 +31,36 @@ public record Transaction(
   /** The number of one that stands for no transaction, and only carries a question. */
   public static final long NOTICE = 0;
 
-  public static Transaction notice(long journal, Objection question) {
+  /** The rows are those that the question names, so that an erasure of one hides it. */
+  public static Transaction notice(long journal, Objection question, List<RowChange> rows) {
     return new Transaction(
-        Attached.KEY, journal, NOTICE, 0, 0, true, List.of(), question, null, null, null);
+        Attached.KEY, journal, NOTICE, 0, 0, true, rows, question, null, null, null);
   }
 
   /**
    * The changes to the input, for a decision that recasts it. The answer is that of the run which
    * was asked about.
    */
-  public static String recasting(ObjectNode given, String answer) {
+  public String recasting(ObjectNode given, String answer) {
     if (given.size() != 1
         || !List.of("changes", "adds", "rows", "rules").contains(given.path("as").asText())) {
       throw new IllegalArgumentException(
           "A database's transaction takes only the input {\"as\": \"changes\"}, {\"as\":"
               + " \"adds\"}, {\"as\": \"rows\"} or {\"as\": \"rules\"}");
     }
+    if (given.path("as").asText().equals("rules") && lacksAResult(answer)) {
+      throw new IllegalArgumentException(
+          "A rule has no result for what this transaction wrote, since not all that it reads is"
+              + " known. Put those values right by hand, check what was sent from them, and then"
+              + " keep it");
+    }
     return Json.write(given.deepCopy().put("vouched", Objection.mark(answer)));
+  }
+
+  private boolean lacksAResult(String answer) {
+    return number == NOTICE
+        || answer.contains(Rederiver.NO_RESULT)
+        || (ruled != null && ruled.derivations().stream().anyMatch(it -> !it.fit().hasSources()));
   }
 
   /** With only the cells whose values {@link Recast#ADDS} can change. */

@@ -10,6 +10,8 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,22 +73,23 @@ final class Children {
 
   /** Returns the children that a list had already. */
   Set<RowName> add(List<Sources.Link> links) {
-    var grown = new LinkedHashMap<Family, Set<String>>();
-    var listed = new LinkedHashSet<RowName>();
+    var families = new LinkedHashMap<Family, List<RowName>>();
     for (Sources.Link link : links) {
       var family = new Family(link.parent(), link.child().table());
-      Set<String> keys =
-          grown.computeIfAbsent(family, _ -> new LinkedHashSet<>(of(family.parent, family.table)));
-      if (Math.max(keys.size(), of(family.parent, family.table).size()) > Rule.MOST_CHILDREN
-          || of(family.parent, family.table).contains(link.child().key())) {
-        listed.add(link.child());
-      } else {
-        keys.add(link.child().key());
-      }
+      families.computeIfAbsent(family, _ -> new ArrayList<>()).add(link.child());
     }
-    grown.forEach(
-        (family, keys) -> {
-          if (keys.size() > of(family.parent, family.table).size()) {
+    var listed = new HashSet<RowName>();
+    families.forEach(
+        (family, children) -> {
+          var keys = new LinkedHashSet<>(of(family.parent, family.table));
+          int before = keys.size();
+          children.stream().filter(it -> keys.contains(it.key())).forEach(listed::add);
+          for (RowName child : children) {
+            if (keys.size() <= Rule.MOST_CHILDREN) {
+              keys.add(child.key());
+            }
+          }
+          if (keys.size() > before) {
             lists.put(family, new Listed(List.copyOf(keys)));
           }
         });

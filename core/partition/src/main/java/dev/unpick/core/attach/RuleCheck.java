@@ -169,13 +169,15 @@ public final class RuleCheck {
       boolean fits =
           rule.agrees(result.text(), asked.written())
               || (asked.repeated() == null && fitsEarlier(rule, counting, read));
+      boolean isPartial = rule.sums() && sourcesOf(entry).partial() != null;
       // A kept run stands in for one whose receipts have changed, and would bring old values back.
       boolean counts =
           fits
+              && (!isPartial || rule.value().isPlainSum())
               && entry.receipts().isEmpty()
               && read.stream().noneMatch(row -> changedUnseen.contains(row) || strays.has(row));
-      return Optional.of(
-          counts ? counting : asked.with(joined, Derivation.Fit.DIFFERS, result.text()));
+      Derivation.Fit fit = isPartial ? Derivation.Fit.PARTIAL : Derivation.Fit.DIFFERS;
+      return Optional.of(counts ? counting : asked.with(joined, fit, result.text()));
     }
 
     /** Whether its one source is a parent's cell that has never changed. */

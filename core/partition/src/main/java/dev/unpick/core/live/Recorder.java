@@ -10,6 +10,7 @@ import dev.unpick.core.attach.RuleCheck;
 import dev.unpick.core.attach.SentRows;
 import dev.unpick.core.attach.Traces;
 import dev.unpick.core.attach.UnexplainedWrites;
+import dev.unpick.core.attach.UntriedSums;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
@@ -52,6 +53,7 @@ final class Recorder {
   private final Consumer<Ruling.Verdict> followUps;
   private final LongPredicate isBehind;
   private final HeldQuestions held;
+  private final UntriedSums untried;
   final Traces traces;
   final RuleCheck rules;
   final SentRows sent;
@@ -77,25 +79,27 @@ final class Recorder {
     traces = new Traces(parts.service().name(), parts.staging(), expiring);
     rules = new RuleCheck(parts, traces, expiring);
     unexplained = new UnexplainedWrites(parts, expiring);
+    untried = new UntriedSums(parts, traces, expiring);
     sent = new SentRows(parts.service().name(), parts.staging(), expiring);
     held = new HeldQuestions(parts);
   }
 
   void tick(long journal, long now) {
     held.tick();
-    sent.tick(question -> ask(journal, question, now));
+    sent.tick(
+        question ->
+            ask(Transaction.notice(journal, question, List.of()), now, now)
+                instanceof Runner.Committed);
   }
 
-  private boolean ask(long journal, Objection question, long now) {
+  private Runner.Outcome ask(Transaction notice, long micros, long now) {
     var origin = Origin.Request.reported(Attached.PRINCIPAL, List.of());
-    var notice = Transaction.notice(journal, question);
     Runner.Task task = task(origin, Attached.TRANSACTION, notice, List.of());
-    if (run(task, now, lookups.new Reader(_ -> {}), now)
-        instanceof Runner.Committed(Action action)) {
+    Runner.Outcome outcome = run(task, micros, lookups.new Reader(_ -> {}), now);
+    if (outcome instanceof Runner.Committed(Action action)) {
       parts.listings().askLive(action.position());
-      return true;
     }
-    return false;
+    return outcome;
   }
 
   /** Records what some entries are the first to show. Returns what has stopped it, or null. */
@@ -123,6 +127,15 @@ final class Recorder {
         return outcome;
       }
       followed = recording.followed;
+    } else {
+      for (UntriedSums.Notice notice : untried.follow(entry, repairs.standing().lastDone(), now)) {
+        var input = Transaction.notice(report.sync().journal(), notice.question(), notice.rows());
+        Runner.Outcome outcome = ask(input, entry.micros(), now);
+        if (!(outcome instanceof Runner.Committed)) {
+          return outcome;
+        }
+        untried.asked(notice);
+      }
     }
     rules.follow(entry, followed, repairs.standing().horizon());
     return null;
@@ -160,6 +173,7 @@ final class Recorder {
           checked.suspect() != null
               ? checked.suspect()
               : traces.relapse(entry, repairs.standing().horizon());
+      suspect = suspect != null ? suspect : untried.straddle(entry, checked.ruled());
       boolean mayWait = suspect == null && valid && rules.metOnlyLostUndos(entry);
       Runner.Outcome outcome = valid ? attempt(cited, suspect) : null;
       if (outcome == null
@@ -174,6 +188,7 @@ final class Recorder {
         raise(action, mayWait && followed);
         sendValues(action);
         unexplained.add(action, entry.micros(), checked.ruled());
+        untried.add(entry, id, checked.ruled(), now);
         if (!action.run().calls().isEmpty()) {
           sent.add(report.sync().journal(), entry.number(), id, checked.ruled().sends(), now);
         }

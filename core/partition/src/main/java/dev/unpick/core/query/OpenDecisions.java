@@ -175,7 +175,8 @@ final class OpenDecisions {
         open.onlyAskedBy(),
         open.askedBy(),
         open.group(),
-        Transaction.recasting(patch, touch.after().answer()),
+        Json.read(touch.after().input(), Transaction.class)
+            .recasting(patch, touch.after().answer()),
         null,
         null);
   }

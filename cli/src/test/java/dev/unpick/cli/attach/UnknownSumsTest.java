@@ -1,0 +1,140 @@
+package dev.unpick.cli.attach;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.lab.attach.ShopSql;
+import dev.unpick.model.view.Decision;
+import dev.unpick.postgres.Sql;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A sum that lacks a source has no result. It stands, and a person is asked if it may be wrong. */
+final class UnknownSumsTest extends WithRules {
+  private static final String SUM = "derive: {orders.total: sum(lines.qty * lines.pence)}";
+
+  private static final String TOTAL =
+      "update orders set total = (select sum(qty * pence) from lines where ord = id)";
+
+  private static final String BAD_LINE = "update lines set pence = 300 where (ord, n) = ('o1', 1)";
+
+  /** Each line is worth 100, and o1 comes last. */
+  private static String orders(int orders, int lines) {
+    return """
+    insert into orders (id) select 'o' || n from generate_series(%d, 1, -1) n;
+    insert into lines select id, n, 'tea', 1, 100 from orders, generate_series(1, %d) n;
+    """
+        .formatted(orders, lines);
+  }
+
+  private void openWithOld(int orders, int lines) throws Exception {
+    open(ShopSql.SCHEMA + CATALOGUE + orders(orders, lines), SUM);
+  }
+
+  private void assertAskedWithNoResult(String total) throws SQLException {
+    assertThat(groups()).isEqualTo(Map.of("+unexplained:shop.orders.total", 1L));
+    Decision asked = shop.asked("wrong-row").getFirst();
+    assertThatThrownBy(() -> shop.decide("replace", asked, "{\"as\": \"rules\"}"))
+        .hasMessageContaining("A rule has no result");
+    keepAll();
+    assertThat(total("o1")).isEqualTo(total);
+  }
+
+  /** The witnesses show too much, the transaction has several parts, or one sum is too long. */
+  @ParameterizedTest
+  @CsvSource({"300, 4, 600", "900, 2, 400", "1, 501, 50300"})
+  void aSumOfOldRowsThatWereNotAllShown(int orders, int lines, String total) throws Exception {
+    openWithOld(orders, lines);
+    shop.as("bot", BAD_LINE);
+    shop.as("clerk", TOTAL);
+    shop.revoke("bot");
+    assertAskedWithNoResult(total);
+  }
+
+  @Test
+  void aSumForWhichItsActionHadNoRoom() throws Exception {
+    open(ShopSql.SCHEMA + CATALOGUE, SUM);
+    shop.as("clerk", orders(7, 480));
+    shop.as("bot", BAD_LINE);
+    shop.as("clerk", TOTAL);
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row").getFirst().detail()).contains("orders.total of o1 stands");
+    assertAskedWithNoResult("48200");
+  }
+
+  @Test
+  void aLongSumThatTheAgentWroteToo() throws Exception {
+    openWithOld(1, 501);
+    shop.as("bot", "begin; %s; %s; commit".formatted(BAD_LINE, TOTAL));
+    shop.as("clerk", TOTAL);
+    shop.revoke("bot");
+    assertAskedWithNoResult("50300");
+  }
+
+  @Test
+  void aLongSumThatWasReadBeforeTheUndoAndWrittenAfterIt() throws Exception {
+    openWithOld(1, 501);
+    shop.as("bot", BAD_LINE);
+    Sql clerk = shop.connect("clerk");
+    clerk.script("begin; select sum(pence) from lines");
+    shop.revoke("bot");
+    clerk.script("update orders set total = 50300; commit");
+    shop.settle();
+    assertAskedWithNoResult("50300");
+  }
+
+  @Test
+  void nobodyIsAskedAboutALongSumFromBeforeTheWrongRow_orAfterItsUndo() throws Exception {
+    openWithOld(1, 501);
+    shop.as("clerk", TOTAL);
+    shop.as("bot", BAD_LINE);
+    shop.revoke("bot");
+    shop.as("clerk", TOTAL);
+    shop.settle();
+    assertThat(groups()).isEmpty();
+  }
+
+  @Test
+  void aSumWhoseWitnessFailed() throws Exception {
+    openWithOld(1, 2);
+    shop.as("bot", BAD_LINE);
+    Sql migration = shop.connect("test");
+    migration.script("begin; lock table lines");
+    shop.as("clerk", "update orders set total = 400");
+    migration.script("rollback");
+    shop.revoke("bot");
+    assertAskedWithNoResult("400");
+  }
+
+  @Test
+  void aSumOfARowThatWasDeletedBeforeItHadAColumn() throws Exception {
+    openWithOld(1, 2);
+    shop.as("bot", "delete from lines where n = 1");
+    shop.admin.script("alter table lines add packs int not null default 1");
+    install(SUM.replace("lines.qty", "lines.packs"));
+    shop.as("clerk", TOTAL);
+    shop.revoke("bot");
+    assertAskedWithNoResult("100");
+  }
+
+  @Test
+  void aFullListHidesNoRowFromAnotherSum() throws Exception {
+    open(
+        ShopSql.SCHEMA
+            + CATALOGUE
+            + orders(600, 1)
+            + "alter table items add sold bigint; create index on lines (sku)",
+        "derive: {orders.total: sum(lines.qty * lines.pence), items.sold: sum(lines.qty)}");
+    shop.as("clerk", "update items set sold = 600 where sku = 'tea'");
+    shop.as("bot", "insert into lines values ('o1', 2, 'jam', 1, 50)");
+    shop.as("clerk", TOTAL + " where id = 'o1'");
+    shop.settle();
+    assertThat(groups()).isEmpty();
+
+    shop.revoke("bot");
+    assertThat(total("o1")).isEqualTo("100");
+  }
+}
