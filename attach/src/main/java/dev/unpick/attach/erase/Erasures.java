@@ -1,5 +1,7 @@
 package dev.unpick.attach.erase;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.model.api.ErasureCommand.Part;
 import dev.unpick.model.attach.RowName;
@@ -48,7 +50,7 @@ public record Erasures(Sql sql, Packer packer) {
   /** For an order that has been carried out, once Unpick has every commit from before its end. */
   public Sync.Erased report(Synced.Erasing due) throws SQLException {
     long stamp = due.part().stamp();
-    sql.run("delete from unpick.unreported where last <= ?", through(due.part()));
+    forgetReported(requireNonNull(through(due.part())));
     var names = new ArrayList<RowName>();
     sql.forEach(
         "select generation, key from unpick.erased where stamp = ? and place > ? order by place"
@@ -71,8 +73,15 @@ public record Erasures(Sql sql, Packer packer) {
     return found.getFirst();
   }
 
-  /** Not while Unpick waits for any. */
-  public void expire() throws SQLException {
+  private void forgetReported(long recorded) throws SQLException {
+    sql.run("delete from unpick.unreported where last <= ?", recorded);
+  }
+
+  /**
+   * Not while Unpick waits for any. It has the commits up to a number, and may have lost an order.
+   */
+  public void expire(long recorded) throws SQLException {
+    forgetReported(recorded);
     sql.run("delete from unpick.erasures where until < extract(epoch from now()) * 1e6");
   }
 }

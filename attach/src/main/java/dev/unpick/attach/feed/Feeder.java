@@ -176,7 +176,7 @@ public final class Feeder {
       expiredNanos = System.nanoTime();
       journal.expireBefore(state.oldest());
       if (state.erasing() == null) {
-        erasures.expire();
+        erasures.expire(state.number());
       }
     }
   }

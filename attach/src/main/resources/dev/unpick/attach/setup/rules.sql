@@ -61,7 +61,8 @@ $$;
 -- A witness shows the rows that a table's rules read in other tables, as its transaction commits. Unpick has
 -- those that the transaction wrote, and would otherwise know nothing of any that have never changed. A copy
 -- needs none: if its source has never changed, no repair can change it.
--- A witness that cannot read all of its rows at once shows null, and the write commits.
+-- A witness that cannot read all of its rows at once shows null, and the write commits. So does one in a
+-- serializable transaction, where a read could make it or another fail.
 create or replace function unpick.write_witness(own unpick.rules) returns void language plpgsql set search_path = pg_catalog, pg_temp as $do$
 declare
   mark constant text := $$insert into unpick.inbox (turn, xid, at, rel, statement, new, boot, began)
@@ -93,15 +94,15 @@ begin
       set search_path = pg_catalog, pg_temp set row_security = off set lock_timeout = '50ms' %s as %L$$,
       md5(own.name), case when not plain then $pinned$ ${PINNED} $pinned$ end, format($$
       declare
-        tables regclass[];
-        shown text[];
+        tables regclass[] := array[tg_relid];
+        shown text[] := array['null'];
       begin
-        begin
-          select array[%s], array[%s] into tables, shown from only %s o where o.ctid = new.ctid;
-        exception when others then
-          tables := array[tg_relid];
-          shown := array['null'];
-        end;
+        if current_setting('transaction_isolation') <> 'serializable' then
+          begin
+            select array[%s], array[%s] into tables, shown from only %s o where o.ctid = new.ctid;
+          exception when others then
+          end;
+        end if;
         for place in 1..coalesce(cardinality(shown), 0) loop
           if shown[place] is not null then
             %s

@@ -2,6 +2,12 @@ package dev.unpick.cli.attach;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.attach.journal.Commit;
+import dev.unpick.attach.journal.Edit;
+import dev.unpick.attach.journal.FormerKeys;
+import dev.unpick.attach.journal.Intent;
+import dev.unpick.attach.journal.Journal;
+import dev.unpick.attach.journal.Layouts;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.view.DecisionFilter;
@@ -9,6 +15,7 @@ import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -176,5 +183,29 @@ final class ErasureReachTest extends OnPostgres {
     assertThat(history()).contains("other");
     assertThat(shop.admin.texts("select id from notes order by 1")).containsExactly("2", "3");
     assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void aChangeOfKeyThatRelease070RecordedIsFollowedByItsOrder() throws Exception {
+    attach(ACCOUNTS);
+    shop.as("bot", "update accounts set mail = mail || '2'");
+    shop.settle();
+    var sql = shop.own();
+    Commit commit = new Journal(sql, new Layouts(sql)).from(1).getFirst();
+    List<Long> stored = formerKeys(commit);
+    commit.edits().replaceAll(ErasureReachTest::asInFormat4);
+    assertThat(formerKeys(commit)).isEqualTo(stored).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  private static List<Long> formerKeys(Commit commit) {
+    return commit.edits().stream()
+        .filter(FormerKeys::isMove)
+        .map(it -> FormerKeys.of(commit, it))
+        .toList();
+  }
+
+  private static Edit asInFormat4(Edit edit) {
+    var intent = new Intent(edit.intent().named(), Map.of(), false, List.of(), 0);
+    return new Edit(edit.layout(), edit.before(), edit.after(), intent);
   }
 }

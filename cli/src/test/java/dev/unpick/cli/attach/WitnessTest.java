@@ -99,4 +99,27 @@ final class WitnessTest extends WithRules {
     shop.settle();
     assertThat(paid()).isEqualTo(Map.of("ann", 100L));
   }
+
+  @Test
+  void aWitnessMakesNoSerializableTransactionFail() throws Exception {
+    openWithKeys("int", "int");
+    Sql other = shop.connect("clerk");
+    other.script(
+        "begin isolation level serializable; select note from orders; update lines set pence = 1");
+    shop.as("clerk", "begin isolation level serializable; update orders set note = 'seen'; commit");
+    other.script("commit");
+    assertThat(shop.rows("lines")).containsExactly("(1,1,1)", "(2,1,1)");
+  }
+
+  @Test
+  void aSerializableTransactionsNewOrderNeedsNoWitness() throws Exception {
+    open(ShopSql.SCHEMA + CATALOGUE, ShopSql.RULES.replace("lines.pence)", "lines.pence) * 2"));
+    shop.as("bot", BAD_TEA);
+    shop.as(
+        "clerk",
+        "begin isolation level serializable; %s; update orders set total = 600; commit"
+            .formatted(order("ann", "tea")));
+    shop.revoke("bot");
+    assertThat(total("ann")).isEqualTo("200");
+  }
 }

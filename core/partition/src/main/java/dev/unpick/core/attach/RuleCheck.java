@@ -169,7 +169,7 @@ public final class RuleCheck {
       boolean fits =
           rule.agrees(result.text(), asked.written())
               || (asked.repeated() == null && fitsEarlier(rule, counting, read));
-      boolean isPartial = rule.sums() && sourcesOf(entry).partial() != null;
+      boolean isPartial = rule.sums() && sourcesOf(entry).partial() != null && !isNew(own);
       // A kept run stands in for one whose receipts have changed, and would bring old values back.
       boolean counts =
           fits
@@ -178,6 +178,17 @@ public final class RuleCheck {
               && read.stream().noneMatch(row -> changedUnseen.contains(row) || strays.has(row));
       Derivation.Fit fit = isPartial ? Derivation.Fit.PARTIAL : Derivation.Fit.DIFFERS;
       return Optional.of(counts ? counting : asked.with(joined, fit, result.text()));
+    }
+
+    /** Whether a transaction of one part has made a row, and so has written all rows under it. */
+    private boolean isNew(RowName row) {
+      return entry.part() == 0
+          && entry.last()
+          && entry.rows().stream()
+              .filter(it -> it.id() == row.table() && it.key().equals(row.key()))
+              .findFirst()
+              .filter(it -> it.op() == RowChange.Op.INSERT)
+              .isPresent();
     }
 
     /** Whether its one source is a parent's cell that has never changed. */
