@@ -12,8 +12,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The end of a replica's log, which is on disk only in the {@link SharedLog}. It is kept in memory
- * too, and moves to the replica's own log in bulk. One thread at a time writes, and any may read.
+ * The end of a replica's log and its latest vote, which are on disk only in the {@link SharedLog}.
+ * They are kept in memory too, and move to the replica's own files in bulk. One thread at a time
+ * writes, and any may read.
  *
  * <p>Entries in the shared log count only while the replica's folder has the token that they carry.
  * The token is deleted before the log is cut, and whenever it is opened. So whatever has happened
@@ -28,6 +29,7 @@ final class SharedTail {
 
   private final SharedLog shared;
   private final SegmentLog own;
+  private final VoteFile votes;
   private final Path directory;
   private final Path tokenFile;
 
@@ -36,9 +38,11 @@ final class SharedTail {
   private final List<byte[]> entries = new ArrayList<>();
   private long firstIndex;
   private long bytes;
+  private volatile boolean isHeld;
   private volatile SharedLog.@Nullable Owner owner;
 
-  SharedTail(SharedLog shared, SegmentLog own, Path directory) {
+  SharedTail(SharedLog shared, SegmentLog own, VoteFile votes, Path directory) {
+    this.votes = votes;
     this.shared = shared;
     this.own = own;
     this.directory = directory;
@@ -56,17 +60,24 @@ final class SharedTail {
   }
 
   /** What an earlier process left in the shared log, from an index on. It changes nothing. */
-  static List<byte[]> leftIn(SharedLog shared, Path directory, long from) throws IOException {
+  static SharedLog.Left leftIn(SharedLog shared, Path directory, long from) throws IOException {
     Path file = directory.resolve(TOKEN_FILE);
     Long token = readToken(file);
-    return token == null ? List.of() : shared.recover(shared.owner(file, token), from);
+    return token == null
+        ? new SharedLog.Left(List.of(), List.of())
+        : shared.recover(shared.owner(file, token), from);
   }
 
   /** Takes back what an earlier process left in the shared log. */
   void recover(Consumer<byte[]> found) throws IOException {
-    List<byte[]> left = leftIn(shared, directory, own.lastIndex() + 1);
-    moveToOwnLog(left);
-    left.forEach(found);
+    SharedLog.Left left = leftIn(shared, directory, own.lastIndex() + 1);
+    for (VoteFile.Vote vote : left.votes()) {
+      if (vote.isAfter(votes.vote())) {
+        votes.noteShared(vote);
+      }
+    }
+    moveToOwnLog(left.entries());
+    left.entries().forEach(found);
     deleteToken();
   }
 
@@ -74,7 +85,12 @@ final class SharedTail {
     return owner != null;
   }
 
-  synchronized boolean isEmpty() {
+  /** Whether the shared log has to keep anything for this replica. */
+  boolean isHeld() {
+    return isHeld;
+  }
+
+  private synchronized boolean isEmpty() {
     return entries.isEmpty();
   }
 
@@ -98,16 +114,21 @@ final class SharedTail {
     }
   }
 
-  /** Null if the entries should go to the replica's own log. */
-  synchronized SharedLog.@Nullable Append toShare(List<byte[]> next, long nextBytes) {
+  /** Null if the vote and the entries should go to the replica's own files. */
+  synchronized SharedLog.@Nullable Append toShare(
+      VoteFile.@Nullable Vote vote, List<byte[]> next, long nextBytes) {
     SharedLog.Owner joined = owner;
     return joined == null || nextBytes > MAX_APPEND_BYTES || bytes + nextBytes > limitBytes
         ? null
-        : new SharedLog.Append(joined, lastIndex() + 1, next);
+        : new SharedLog.Append(joined, vote, lastIndex() + 1, next);
   }
 
   /** These are now on disk in the shared log. */
-  synchronized void add(List<byte[]> next) {
+  synchronized void add(VoteFile.@Nullable Vote vote, List<byte[]> next) {
+    isHeld = true;
+    if (vote != null) {
+      votes.noteShared(vote);
+    }
     if (entries.isEmpty()) {
       firstIndex = own.lastIndex() + 1;
     }
@@ -117,8 +138,11 @@ final class SharedTail {
     }
   }
 
-  /** Appends the tail, and then more entries, with one sync. */
+  /** Saves the vote. Then it appends the tail, and more entries, with one sync. */
   void moveToOwnLog(List<byte[]> next) throws IOException {
+    if (votes.isBehind()) {
+      votes.save(votes.vote());
+    }
     List<byte[]> all = next;
     if (!isEmpty()) {
       all = new ArrayList<>(entries);
@@ -130,7 +154,7 @@ final class SharedTail {
       own.append(all);
     }
     SharedLog.Owner joined = owner;
-    if (joined != null && !isEmpty()) {
+    if (joined != null && isHeld) {
       clear();
       shared.release(joined);
     }
@@ -146,6 +170,7 @@ final class SharedTail {
   }
 
   private synchronized void clear() {
+    isHeld = false;
     entries.clear();
     bytes = 0;
   }

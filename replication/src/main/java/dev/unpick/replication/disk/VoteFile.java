@@ -28,12 +28,35 @@ public final class VoteFile {
   private static final int VERSION = 3;
 
   /** A term, and whom this replica voted for in it: nobody, if the candidate is empty. */
-  public record Vote(long term, String candidate) {}
+  public record Vote(long term, String candidate) {
+    /** Terms only rise, and a term's vote is cast once. */
+    boolean isAfter(Vote other) {
+      return term > other.term
+          || (term == other.term && other.candidate.isEmpty() && !candidate.isEmpty());
+    }
+
+    byte[] encode() {
+      byte[] name = candidate.getBytes(UTF_8);
+      return ByteBuffer.allocate(Long.BYTES + Integer.BYTES + name.length)
+          .putLong(term)
+          .putInt(name.length)
+          .put(name)
+          .array();
+    }
+
+    static Vote read(ByteBuffer in) {
+      long term = in.getLong();
+      byte[] name = new byte[in.getInt()];
+      in.get(name);
+      return new Vote(term, new String(name, UTF_8));
+    }
+  }
 
   private final Path path;
   private final FailStop writes = new FailStop();
   private volatile Vote vote = new Vote(0, "");
 
+  private volatile boolean isBehind;
   private volatile long lineage;
   private volatile Doubts doubts = Doubts.NONE;
 
@@ -69,10 +92,20 @@ public final class VoteFile {
     save(vote);
   }
 
+  /** Takes a vote that is on disk in the {@link SharedLog}. The next write has it too. */
+  synchronized void noteShared(Vote next) {
+    vote = next;
+    isBehind = true;
+  }
+
+  /** Whether the vote is on disk only in the shared log. */
+  boolean isBehind() {
+    return isBehind;
+  }
+
   public synchronized void save(Vote next) throws IOException {
-    byte[] candidate = next.candidate().getBytes(UTF_8);
     ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
-    sector.putInt(0).putInt(VERSION).putLong(next.term()).putInt(candidate.length).put(candidate);
+    sector.putInt(0).putInt(VERSION).put(next.encode());
     sector
         .putLong(lineage)
         .putLong(doubts.forgotten())
@@ -88,6 +121,7 @@ public final class VoteFile {
           }
         });
     vote = next;
+    isBehind = false;
   }
 
   private Vote decode(byte[] bytes) throws IOException {
@@ -99,10 +133,8 @@ public final class VoteFile {
     if (version > VERSION) {
       throw new LaterFormatException(path.toString(), Integer.toString(version));
     }
-    long term = sector.getLong();
-    int length = sector.getInt();
-    var candidate = new String(bytes, sector.position(), length, UTF_8);
-    lineage = sector.position(sector.position() + length).getLong();
+    Vote stored = Vote.read(sector);
+    lineage = sector.getLong();
     doubts =
         new Doubts(
             sector.getLong(),
@@ -110,7 +142,7 @@ public final class VoteFile {
             sector.getLong(),
             sector.getLong(),
             sector.getLong());
-    return new Vote(term, candidate);
+    return stored;
   }
 
   private static int checksum(byte[] sector) {

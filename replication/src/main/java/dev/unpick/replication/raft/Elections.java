@@ -5,6 +5,7 @@ import dev.unpick.replication.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a replica asks for votes. Whether it may vote or stand at all is for the {@link
@@ -21,7 +22,7 @@ final class Elections {
   /** After a start. If the group has a leader, that has tried to reach this replica by then. */
   private static final int FIRST_TICKS = 2;
 
-  /** How long a candidate waits for votes. A slow disk must fit in. */
+  /** How long a candidate waits for votes. Unless one was refused, it then asks again. */
   private static final int ROUND_TICKS = 10;
 
   private static final int EAGER_MILLIS = 10;
@@ -31,6 +32,9 @@ final class Elections {
 
   private static final int RETRY_MILLIS = 200;
   private static final int AFTER_SPLIT_MILLIS = 50;
+
+  /** A leader gives up on followers whose writes take over half of this. */
+  private static final int MOST_BACK_OFF_MILLIS = 6000;
 
   private final Host host;
   private final GroupLock lock;
@@ -47,6 +51,15 @@ final class Elections {
 
   /** Only the attempt that was planned last is made. */
   private long attempts;
+
+  /**
+   * Twice the slowest write since the group had a leader. A rival may have to save a term and then
+   * its own vote before anybody hears of it, so the members' turns are that much further apart.
+   */
+  private int backOffMillis;
+
+  /** That of the last term in which this replica stood. */
+  private @Nullable Ballot ballot;
 
   Elections(
       Host host,
@@ -66,13 +79,27 @@ final class Elections {
   }
 
   void tick() {
+    backOffMillis =
+        consensus.leader() == null
+            ? Math.clamp(2 * writes.busyMillis(), backOffMillis, MOST_BACK_OFF_MILLIS)
+            : 0;
     if (consensus.leads() && writes.isHung() && consensus.members().voters().size() > 1) {
       // Its heartbeats would keep the others from electing one that can save.
       consensus.stepDown();
     } else if (consensus.leads()) {
       reassure();
     } else if (!eager && ++quietTicks >= (consensus.isCandidate() ? ROUND_TICKS : SILENT_TICKS)) {
+      endRound();
+    }
+  }
+
+  /** A new term would only add syncs to a disk that is the reason for the silence. */
+  private void endRound() {
+    Ballot own = ballot;
+    if (own == null || !isCandidateIn(own.ask.term()) || own.isRefused || !mayStand()) {
       suspect();
+    } else if (own.isOpen) {
+      askAll(own);
     }
   }
 
@@ -106,19 +133,24 @@ final class Elections {
     if (consensus.leads()) {
       return;
     }
+    int place = place();
+    if (consensus.isCandidate()) {
+      consensus.stepDown();
+    }
+    consensus.forgetLeader();
+    eager = true;
+    attemptAfter(EAGER_MILLIS + place * (TURN_MILLIS + backOffMillis));
+  }
+
+  /** How many members have their turn before this one. */
+  private int place() {
     List<String> candidates = new ArrayList<>(consensus.members().voters());
     candidates.remove(consensus.leader());
     candidates.sort(Comparator.comparingLong(host::startedMillis));
     // One that still has much to apply goes last: it would win, and then keep writers waiting.
     boolean isBehind =
         consensus.last().index() - applier.applied().index() > 2 * ReplicatedLog.MAX_PROPOSALS;
-    int place = Math.max(0, candidates.indexOf(host.self())) + (isBehind ? candidates.size() : 0);
-    if (consensus.isCandidate()) {
-      consensus.stepDown();
-    }
-    consensus.forgetLeader();
-    eager = true;
-    attemptAfter(EAGER_MILLIS + place * TURN_MILLIS);
+    return Math.max(0, candidates.indexOf(host.self())) + (isBehind ? candidates.size() : 0);
   }
 
   /** Starts a new term at once, without a pre-vote. */
@@ -156,21 +188,27 @@ final class Elections {
     if (ask.serial() < serials.of(peer)) {
       return new Message.Refusal("Another machine has since taken that node's place");
     }
+    if (ask.trial() && isCandidateIn(ask.term())) {
+      // Its vote in that term is its own, and its request for the peer's is on its way.
+      return new Message.Refusal("This replica stands in that term");
+    }
     Message.Vote vote = consensus.vote(peer, ask, gate.doubts());
     int order = consensus.last().compareTo(ask.last());
     if (ask.trial()) {
       if (eager && (vote.granted() || order > 0)) {
         // It gives a candidate time to win, or else its own log may be the only one that can.
-        attemptAfter(vote.granted() ? RETRY_MILLIS : 0);
+        attemptAfter(vote.granted() ? RETRY_MILLIS + backOffMillis : 0);
       }
     } else if (vote.granted()) {
       reassure();
       consensus.node().leaderHeartbeatReceived();
+      // The candidate's time to win begins only when the vote leaves.
+      writes.whenDurable(this::reassure);
     } else if (isCandidateIn(ask.term())
         && (order > 0 || (order == 0 && host.self().compareTo(peer) < 0))) {
       // The vote may be split. The better candidate need not wait for the round to run out.
       lock.after(
-          AFTER_SPLIT_MILLIS,
+          AFTER_SPLIT_MILLIS + (long) place() * backOffMillis,
           () -> {
             if (isCandidateIn(ask.term())) {
               stand();
@@ -183,30 +221,59 @@ final class Elections {
   /** Sends MicroRaft's request for a vote, once the candidate's own is on disk. */
   void pass(String peer, long term, boolean trial, Position last) {
     var ask = new Message.AskVote(term, trial, last, serials.own());
-    writes.whenDurable(
-        () -> {
-          if (!ask.trial() && isCandidateIn(ask.term())) {
-            reassure();
-          }
-          lock.request(peer, ask, answer -> answered(peer, ask, answer));
-        });
-    if (!ask.trial()) {
-      reassure();
+    if (trial) {
+      writes.whenDurable(() -> lock.request(peer, ask, answer -> answeredTrial(peer, ask, answer)));
+      return;
+    }
+    if (ballot == null || ballot.ask.term() != term) {
+      var next = new Ballot(ask);
+      ballot = next;
+      // In a step of its own, so that MicroRaft has named every peer by then.
+      writes.whenDurable(() -> lock.after(0, () -> askAll(next)));
+    }
+    ballot.peers.add(peer);
+    reassure();
+  }
+
+  private void askAll(Ballot own) {
+    if (!isCandidateIn(own.ask.term())) {
+      return;
+    }
+    own.isOpen = true;
+    reassure();
+    Ballot.Round round = own.new Round();
+    for (String peer : own.peers) {
+      lock.request(
+          peer,
+          own.ask,
+          answer -> {
+            if (isGranted(answer)) {
+              round.add(peer).forEach(voter -> consensus.granted(voter, own.ask));
+            } else {
+              own.isRefused |= answer instanceof Message.Vote;
+            }
+          });
     }
   }
 
-  private void answered(String peer, Message.AskVote ask, Message answer) {
+  private void answeredTrial(String peer, Message.AskVote ask, Message answer) {
+    if (isGranted(answer) && eager && mayStand() && ask.term() == consensus.term() + 1) {
+      consensus.granted(peer, ask);
+    }
+  }
+
+  /** Learns what any answer says besides. */
+  private boolean isGranted(Message answer) {
     if (!(answer instanceof Message.Vote vote)) {
-      return;
+      return false;
     }
     gate.doubt(vote.doubts());
     if (!vote.granted()) {
       // MicroRaft learns nothing from a refused pre-vote, so the best log could stay in an old
       // term.
       consensus.learnTerm(vote.term());
-    } else if (!ask.trial() || (eager && mayStand() && ask.term() == consensus.term() + 1)) {
-      consensus.granted(peer, ask);
     }
+    return vote.granted();
   }
 
   private void attemptAfter(int delayMillis) {

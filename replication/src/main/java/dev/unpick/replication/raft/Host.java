@@ -41,6 +41,8 @@ interface Host {
 
   GroupCommit groupCommit();
 
+  Chores chores();
+
   LargeAppends largeAppends();
 
   EntryCache entryCache();

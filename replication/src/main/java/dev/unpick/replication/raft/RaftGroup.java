@@ -476,6 +476,7 @@ final class RaftGroup implements ReplicatedLog {
 
   private void release() {
     snapshotter.cancelFetch();
+    writes.abandonChores();
     proposals.failAll(STOPPED);
     promises.breakAll();
   }

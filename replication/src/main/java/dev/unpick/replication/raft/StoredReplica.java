@@ -40,6 +40,10 @@ record StoredReplica(
       if (snapshots.latest() == null && outline.isEmpty() && listener.hasInitialState()) {
         seed(disk, snapshots, first, listener);
       }
+      if (host.sharesSyncs()) {
+        // Already its first vote then shares a sync with those of the others that start.
+        disk.tidy();
+      }
       try (Snapshots.Snapshot latest = snapshots.borrowLatest()) {
         if (latest != null) {
           listener.loadSnapshot(latest.folder(), false);

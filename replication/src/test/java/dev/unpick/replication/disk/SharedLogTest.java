@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedLogTest {
   private static final int SEGMENT_BYTES = 200;
@@ -64,10 +66,12 @@ class SharedLogTest {
   void entriesThatSharedASyncOutliveTwoCrashes() throws IOException {
     ReplicaDisk first = open("first");
     ReplicaDisk second = open("second");
-    assertThat(shared.append(List.of(first.toShare(entry("a"), 1), second.toShare(entry("b"), 1))))
+    assertThat(
+            shared.append(
+                List.of(first.toShare(null, entry("a"), 1), second.toShare(null, entry("b"), 1))))
         .isTrue();
-    first.shared(entry("a"), new Position(1, 1));
-    second.shared(entry("b"), new Position(1, 1));
+    first.shared(null, entry("a"), new Position(1, 1));
+    second.shared(null, entry("b"), new Position(1, 1));
     assertThat(entriesOf(first)).containsExactly("a");
     assertThat(root.resolve("first/log")).isEmptyDirectory();
 
@@ -78,6 +82,47 @@ class SharedLogTest {
       assertThat(entriesOf(again)).containsExactly("a");
       assertThat(again.provenCurrent()).isTrue();
     }
+  }
+
+  @Test
+  void votesThatSharedASyncOutliveTwoCrashes() throws IOException {
+    ReplicaDisk disk = open("replica");
+    byte[] ownFile = Files.readAllBytes(root.resolve("replica/vote"));
+    share(disk, new VoteFile.Vote(3, ""));
+    share(disk, new VoteFile.Vote(3, "b"));
+    assertThat(root.resolve("replica/vote")).hasBinaryContent(ownFile);
+
+    for (int crashes = 0; crashes < 2; crashes++) {
+      crash();
+      ReplicaDisk again = open("replica");
+      assertThat(again.vote()).isEqualTo(new VoteFile.Vote(3, "b"));
+      assertThat(again.provenCurrent()).isTrue();
+    }
+  }
+
+  @Test
+  void aSharedVoteDoesNotReplaceALaterOneInTheReplicasOwnFile() throws IOException {
+    ReplicaDisk disk = open("replica");
+    share(disk, new VoteFile.Vote(3, ""));
+    disk.save(new VoteFile.Vote(3, "c"));
+    crash();
+
+    assertThat(open("replica").vote()).isEqualTo(new VoteFile.Vote(3, "c"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplicaNeedsTheSharedLogForItsVoteUntilItIsTidy(boolean tidies) throws IOException {
+    ReplicaDisk disk = open("replica");
+    share(disk, new VoteFile.Vote(3, "b"));
+    assertThat(disk.isUntidy()).isTrue();
+    if (tidies) {
+      disk.tidy();
+    }
+    crash();
+    FileUtils.deleteDirectory(root.resolve("shared").toFile());
+
+    assertThat(open("replica").provenCurrent()).isEqualTo(tidies);
   }
 
   @Test
@@ -190,14 +235,19 @@ class SharedLogTest {
     return disk;
   }
 
+  private void share(ReplicaDisk disk, VoteFile.Vote vote) throws IOException {
+    assertThat(shared.append(List.of(disk.toShare(vote, List.of(), 0)))).isTrue();
+    disk.shared(vote, List.of(), null);
+  }
+
   private void share(ReplicaDisk disk, long index, String text) throws IOException {
     assertThat(tryToShare(disk, index, text)).isTrue();
   }
 
   private boolean tryToShare(ReplicaDisk disk, long index, String text) throws IOException {
-    boolean written = shared.append(List.of(disk.toShare(entry(text), text.length())));
+    boolean written = shared.append(List.of(disk.toShare(null, entry(text), text.length())));
     if (written) {
-      disk.shared(entry(text), new Position(1, index));
+      disk.shared(null, entry(text), new Position(1, index));
     }
     return written;
   }

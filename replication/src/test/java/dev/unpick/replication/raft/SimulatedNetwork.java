@@ -34,6 +34,7 @@ final class SimulatedNetwork {
 
   final Map<String, LargeAppends> largeAppends = new HashMap<>();
 
+  final Map<String, Chores> chores = new HashMap<>();
   final Set<RaftGroup> frozen = new HashSet<>();
   final Set<String> knowThatItHasRun = new HashSet<>();
 
@@ -45,6 +46,7 @@ final class SimulatedNetwork {
 
   final Map<String, Integer> readsLeft = new HashMap<>();
   boolean sharesSyncs;
+  int leastDiskMillis;
   int lossPercent;
   int delayMillis = 2;
 
@@ -108,10 +110,17 @@ final class SimulatedNetwork {
   Host host(String self, Path marks, int logWindow, SharedLog sharedLog) {
     var appends = new LargeAppends();
     largeAppends.put(self, appends);
+    var turns = new Chores(task -> after(0, task));
+    chores.put(self, turns);
     return new Host() {
       private final Heartbeats heartbeats =
           new Heartbeats((peer, _, request, answer) -> send(peer, request, answer));
       private final GroupCommit groupCommit = new GroupCommit(sharedLog, this::execute);
+
+      @Override
+      public Chores chores() {
+        return turns;
+      }
 
       @Override
       public EntryCache entryCache() {
@@ -177,7 +186,8 @@ final class SimulatedNetwork {
         if (servingFile) {
           task.run();
         } else {
-          after(random.nextInt(1 + diskMillis.getOrDefault(self, 2)), task);
+          after(
+              leastDiskMillis + (long) random.nextInt(1 + diskMillis.getOrDefault(self, 2)), task);
         }
       }
 

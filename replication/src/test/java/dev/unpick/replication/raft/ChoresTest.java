@@ -1,0 +1,31 @@
+package dev.unpick.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ChoresTest {
+  private final List<Integer> called = new ArrayList<>();
+  private final Chores chores = new Chores(Runnable::run);
+
+  @Test
+  void fewWorkAtOnce_andTheOthersFollowInOrderUnlessTheyHaveStopped() {
+    List<Runnable> replicas =
+        IntStream.range(0, Chores.AT_ONCE + 3)
+            .<Runnable>mapToObj(n -> () -> called.add(n))
+            .toList();
+    assertThat(replicas.stream().filter(chores::ask).toList()).hasSize(Chores.AT_ONCE);
+
+    chores.end(replicas.get(Chores.AT_ONCE + 1));
+    assertThat(called).isEmpty();
+    chores.end(replicas.get(0));
+    chores.end(replicas.get(0));
+    assertThat(called).containsExactly(Chores.AT_ONCE);
+    chores.end(replicas.get(Chores.AT_ONCE));
+
+    assertThat(called).containsExactly(Chores.AT_ONCE, Chores.AT_ONCE + 2);
+  }
+}
