@@ -10,24 +10,6 @@ import java.util.List;
  * database, since a transaction may be larger than the adapter's memory.
  */
 final class NetInserts {
-  /**
-   * The CASE makes the planner expect many new rows, so that it hashes the later changes once. It
-   * would otherwise read them all again for each time that one row was updated.
-   */
-  private static final String LAST_CHANGES =
-      """
-      with recursive changes as materialized (
-          select place, boot, xid, rel, old_tuple, new_tuple from unpick.waiting
-          where xid >= '%s'::xid8 and rel = any ('{%s}'::oid[]) and role is not null),
-        of_new_rows as (
-          select * from changes where case when old_tuple is null then true end
-          union select later.* from of_new_rows own join (select * from changes where old_tuple is not null) later
-            on (later.boot, later.xid, later.rel, later.old_tuple) = (own.boot, own.xid, own.rel, own.new_tuple))
-      select place, true as sends from of_new_rows own where new_tuple is not null and not exists (
-        select from changes later
-        where (later.boot, later.xid, later.rel, later.old_tuple) = (own.boot, own.xid, own.rel, own.new_tuple))
-      """;
-
   private static final String NONE = "select '' as place, false as sends where false";
 
   private NetInserts() {}
@@ -46,6 +28,20 @@ final class NetInserts {
     }
     // The planner takes the inbox for nearly empty, and would compare each entry with every other.
     sql.run("set local enable_nestloop = off");
-    return LAST_CHANGES.formatted(floor, String.join(",", tables));
+    // The CASE makes it expect many new rows, so that it hashes the later changes once. It would
+    // otherwise read them all again for each time that one row was updated.
+    return """
+    with recursive changes as materialized (
+        select place, boot, xid, rel, old_tuple, new_tuple from unpick.waiting
+        where xid >= '%s'::xid8 and rel = any ('{%s}'::oid[]) and role is not null),
+      of_new_rows as (
+        select * from changes where case when old_tuple is null then true end
+        union select later.* from of_new_rows own join (select * from changes where old_tuple is not null) later
+          on (later.boot, later.xid, later.rel, later.old_tuple) = (own.boot, own.xid, own.rel, own.new_tuple))
+    select place, true as sends from of_new_rows own where new_tuple is not null and not exists (
+      select from changes later
+      where (later.boot, later.xid, later.rel, later.old_tuple) = (own.boot, own.xid, own.rel, own.new_tuple))
+    """
+        .formatted(floor, String.join(",", tables));
   }
 }

@@ -132,7 +132,24 @@ public final class CommitRules {
         found.derivations.isEmpty() ? List.of() : found.rules,
         found.derivations.stream().map(Ranked::derivation).toList(),
         List.copyOf(found.sends.values()),
-        found.unwritten);
+        found.unwritten,
+        found.derivations.isEmpty() ? null : found.copies());
+  }
+
+  private List<Ruled.Copy> copies() {
+    var copies = new ArrayList<Ruled.Copy>();
+    for (int place : derivations.stream().map(it -> it.derivation.rule()).distinct().toList()) {
+      Rule rule = rules.get(place);
+      List<Integer> link =
+          rule.others().stream()
+              .filter(table -> !table.children())
+              .flatMap(table -> table.link().stream().map(Shape.Column::slot))
+              .toList();
+      if (!link.isEmpty()) {
+        copies.add(new Ruled.Copy(rule.target(), rule.own().id(), rule.column().slot(), link));
+      }
+    }
+    return copies;
   }
 
   private void findUnwrittenSum(TableRules.Derive written, Layout parent, Written child) {

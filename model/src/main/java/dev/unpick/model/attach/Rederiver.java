@@ -21,7 +21,12 @@ final class Rederiver implements Evaluation.Rows {
   record Cell(RowName row, int slot) {}
 
   /** What a person is to be asked about, and why. */
-  record Trouble(String subject, String detail) {}
+  record Trouble(String subject, String detail) {
+    static Trouble stands(String target, String key, String why) {
+      return new Trouble(
+          target, "What it wrote to %s of %s stands, since %s".formatted(target, key, why));
+    }
+  }
 
   /** Ends the reason for which a value stands, if its rule has none to give in its place. */
   static final String NO_RESULT = "its rule cannot be worked out there";
@@ -146,11 +151,7 @@ final class Rederiver implements Evaluation.Rows {
       findings.value(named(rule, derivation), rule.column(), derivation.written(), shown);
     }
     if (unexplained == null) {
-      unexplained =
-          new Trouble(
-              rule.target(),
-              "What it wrote to %s of %s stands, since %s"
-                  .formatted(rule.target(), derivation.key(), why));
+      unexplained = Trouble.stands(rule.target(), derivation.key(), why);
     }
   }
 

@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param derivations each after those that it depends on
  * @param unwritten the first such, if any
+ * @param copies null if it wrote no derived cell, or if release 0.7.0 recorded it
  */
 public record Ruled(
     List<Rule> rules,
     List<Derivation> derivations,
     List<Sending> sends,
-    @Nullable Unwritten unwritten) {
-  public static final Ruled NOTHING = new Ruled(List.of(), List.of(), List.of(), null);
+    @Nullable Unwritten unwritten,
+    @Nullable List<Copy> copies) {
+  public static final Ruled NOTHING = new Ruled(List.of(), List.of(), List.of(), null, null);
 
   /**
    * That it changed what a rule reads in a row, and did not write the cell that follows from that.
@@ -24,7 +26,15 @@ public record Ruled(
    */
   public record Unwritten(String target, String table, String key) {}
 
+  /**
+   * A column that it wrote, and whose rule reads a parent. Its derivations are left out where that
+   * parent has never changed.
+   *
+   * @param link the slots of the foreign keys
+   */
+  public record Copy(String target, long table, int slot, List<Integer> link) {}
+
   public Ruled with(List<Derivation> others) {
-    return new Ruled(others.isEmpty() ? List.of() : rules, others, sends, unwritten);
+    return new Ruled(others.isEmpty() ? List.of() : rules, others, sends, unwritten, copies);
   }
 }
