@@ -218,6 +218,7 @@ final class DirectiveSender {
           state.nettingLostThrough.getOrDefault(partition, 0L),
           withheld(withheld, report, redoing),
           awaitingResults,
+          repairStore.reviewedFrom,
           courses.stream().map(course -> course.drive(partition)).toList(),
           report == null ? List.of() : report.questions(),
           Expiry.lapseOf(repairStore),

@@ -50,6 +50,10 @@ final class EffectReviews {
 
   private OutageSurvey survey;
   private boolean forgotten;
+
+  /** Repairs may come faster than searches end, so none gives way before its outcome is known. */
+  private boolean isOver = true;
+
   private long stepsEnded;
   private long startedAt;
   private long busyUntil;
@@ -67,41 +71,49 @@ final class EffectReviews {
     this.reports = reports;
     this.outputs = outputs;
     survey = new OutageSurvey(reports);
-    scope = new ReviewMessage.Scope(new Version(now, 0), kind, -1, 0);
+    scope = new ReviewMessage.Scope(new Version(now, 0), kind, -1, 0, Map.of());
   }
 
   /**
    * Does what is due.
    *
    * @param epoch the last whose changes may leave once they are reviewed
+   * @param stoppable see {@link ReviewMessage.Scope#stoppable}
    * @param resultsAreIn whether no follow-up is under way or about to be
    */
-  void run(long epoch, boolean resultsAreIn, long now) {
+  void run(long epoch, Map<Long, Long> stoppable, boolean resultsAreIn, long now) {
     Set<Integer> wanting = wanting(epoch);
     long ended = kind == Review.Kind.STEPS ? stepsEnded() : 0;
     // Steps end all the time, so there is a rest after each search.
     boolean hasRested =
         Math.abs(now - busyUntil)
             >= Math.min(2 * Math.abs(busyUntil - startedAt), LONGEST_REST_MICROS);
-    // A search of steps is announced only for its own epoch, so it need not end once that is past.
-    boolean isPast = kind == Review.Kind.STEPS && epoch != scope.epoch();
+    isOver |= search.unanswered().isEmpty() && (isSpoilt() || areTold(wanting));
     if (!wanting.isEmpty()
         && epoch > 0
-        && (search.unanswered().isEmpty() || isPast)
+        && isOver
         && (epoch != scope.epoch()
+            || !stoppable.equals(scope.stoppable())
             || isSpoilt()
             || (ended != stepsEnded && resultsAreIn && hasRested))) {
-      // Follow-ups may come faster than searches end, and this one frees what was before them.
-      if (kind == Review.Kind.DECISIONS && scope.epoch() >= 0 && !isSpoilt()) {
-        announce(wanting, now);
-      }
       stepsEnded = ended;
-      start(epoch, now);
+      start(epoch, stoppable, now);
     }
     advance(now);
     if (search.unanswered().isEmpty() && !search.isLost() && scope.epoch() >= 0) {
       announce(wanting, now);
     }
+  }
+
+  private boolean areTold(Set<Integer> partitions) {
+    return partitions.stream()
+        .map(reports::of)
+        .allMatch(report -> report != null && partOf(report).last().equals(scope.id()));
+  }
+
+  /** No review that is under way, or yet to come, is for an epoch before the one returned. */
+  long earliestEpoch(long latest) {
+    return isOver ? latest : scope.epoch();
   }
 
   private Set<Integer> wanting(long epoch) {
@@ -137,14 +149,15 @@ final class EffectReviews {
     return forgotten || search.isLost() || !silentSince.keySet().containsAll(search.skipped());
   }
 
-  private void start(long epoch, long now) {
+  private void start(long epoch, Map<Long, Long> stoppable, long now) {
     var id = new Version(scope.id().tenure(), scope.id().count() + 1);
     scope =
         new ReviewMessage.Scope(
             id,
             kind,
             epoch,
-            epoch == scope.epoch() ? scope.throughClock() : Math.max(now, reports.furthestClock()));
+            epoch == scope.epoch() ? scope.throughClock() : Math.max(now, reports.furthestClock()),
+            stoppable);
     presumedEmpty.clear();
     var asked = new ArrayList<Integer>();
     for (int partition : reports.partitions()) {
@@ -159,6 +172,7 @@ final class EffectReviews {
     search = new ClusterSearch(asked);
     survey = new OutageSurvey(reports);
     forgotten = false;
+    isOver = false;
     startedAt = now;
     busyUntil = now;
   }

@@ -49,6 +49,9 @@ final class RepairStore {
   /** Those whose claims {@link Accounts} does not grant. */
   Set<Long> overLimit = Set.of();
 
+  /** See {@link Directive#reviewedFrom}. {@link Maintenance} sets it in each step. */
+  long reviewedFrom;
+
   RepairStore(Staging staging) {
     coordinatorState =
         staging.register(

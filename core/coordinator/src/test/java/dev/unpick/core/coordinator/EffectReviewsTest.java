@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class EffectReviewsTest {
   private static final int PARTITIONS = 500;
@@ -41,7 +43,7 @@ class EffectReviewsTest {
 
     for (int answers = 0; answers < 3 * STEPS_EACH * PARTITIONS && ended == 0; answers++) {
       now += MICROS_PER_ANSWER;
-      reviews.run(2, true, now);
+      reviews.run(2, Map.of(), true, now);
       collect();
       Asked next = underWay.poll();
       if (next != null) {
@@ -53,18 +55,43 @@ class EffectReviewsTest {
   }
 
   @Test
-  void stepsAreSearchedOnlyForWhatIsReleased_andAtOnceWhenMoreIs() {
+  void stepsAreSearchedOnlyForWhatIsReleased() {
     long now = 1_000_000;
     var reviews = new EffectReviews(Review.Kind.STEPS, allWithSources(now), outputs, Map.of(), now);
 
-    for (long released : new long[] {0, 2, 4}) {
-      underWay.clear();
-      reviews.run(released, true, now);
+    for (long released : new long[] {0, 2}) {
+      reviews.run(released, Map.of(), true, now);
       collect();
 
       assertThat(underWay.stream().map(it -> it.message.scope().epoch()).distinct())
           .isEqualTo(released == 0 ? List.of() : List.of(released));
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSearchEndsThoughRepairsKeepComing_andTheNextIsForTheLatest(Review.Kind kind) {
+    long now = 1_000_000;
+    Reports reports = allWithSources(now);
+    var reviews = new EffectReviews(kind, reports, outputs, Map.of(), now);
+    long epoch = 0;
+
+    for (int answers = 0; answers < 3 * STEPS_EACH * PARTITIONS && ended == 0; answers++) {
+      epoch += 2;
+      reviews.run(epoch, Map.of(), true, now);
+      collect();
+      assertThat(reviews.earliestEpoch(epoch)).isEqualTo(2);
+      Asked next = underWay.poll();
+      if (next != null) {
+        reviews.receive(next.partition, answer(next.message), now);
+      }
+    }
+    assertThat(ended).isEqualTo(PARTITIONS);
+
+    report(reports, new Version(now, 1), now);
+    reviews.run(epoch, Map.of(), true, now);
+    collect();
+    assertThat(underWay.element().message.scope().epoch()).isEqualTo(epoch);
   }
 
   private void collect() {
@@ -91,11 +118,17 @@ class EffectReviewsTest {
   private static Reports allWithSources(long now) {
     var catalog = new Catalog().add(Service.named("shop").build(), PARTITIONS);
     var reports = new Reports(new Staging(new MemoryStore(), 1, 16), catalog);
-    var part = new ReviewStatus.Part(true, Version.NONE);
+    report(reports, Version.NONE, now);
+    return reports;
+  }
+
+  /** Every partition says which review it goes by. */
+  private static void report(Reports reports, Version review, long now) {
+    var part = new ReviewStatus.Part(true, review);
     var status = new ReviewStatus(0, part, part, 0);
     var report =
         new Report(
-            new Version(1, 1),
+            new Version(1, 1 + review.count()),
             now,
             0,
             2,
@@ -121,6 +154,5 @@ class EffectReviewsTest {
             false,
             List.of());
     reports.partitions().forEach(partition -> reports.take(partition, report, now));
-    return reports;
   }
 }

@@ -115,6 +115,10 @@ final class Rounds {
     }
   }
 
+  boolean areWithheld(List<Long> repairs) {
+    return withheld.containsAll(repairs);
+  }
+
   /** Notes who takes part in the round of an epoch that is done. It may be said again. */
   void shared(long epoch, List<Integer> peers) {
     if (epoch > state.get().lastDone) {

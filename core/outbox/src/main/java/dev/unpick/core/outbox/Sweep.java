@@ -14,13 +14,17 @@ final class Sweep {
   /** A new leader cannot know whether the last one got to the end. */
   private boolean isDue = true;
 
+  /** More has come since this pass began. */
+  private boolean isDueAgain;
+
   Sweep(OutboxStore store, Stage stage) {
     this.store = store;
     this.stage = stage;
   }
 
+  /** A pass that has begun is finished first, or steady news would keep it from the queue's end. */
   void restart() {
-    cursor = null;
+    isDueAgain = cursor != null;
     isDue = true;
   }
 
@@ -40,7 +44,11 @@ final class Sweep {
         return true;
       }
     }
-    isDue = page.size() == limit;
+    if (page.size() < limit) {
+      cursor = null;
+      isDue = isDueAgain;
+      isDueAgain = false;
+    }
     return isDue;
   }
 }

@@ -490,7 +490,7 @@ class CompensationTest {
         .holds()
         .reviewed(
             Review.Kind.DECISIONS,
-            new Review(9, Review.Extent.TOO_FAR, Map.of(), Map.of(), Map.of()));
+            new Review(9, List.of(), Review.Extent.TOO_FAR, Map.of(), Map.of(), Map.of()));
     rig.repair(mail, null);
     rig.repair(mail, effect(MAIL, "ann", "2"));
     assertThat(rig.soon()).isEmpty();

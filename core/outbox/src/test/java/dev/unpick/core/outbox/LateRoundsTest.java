@@ -6,6 +6,8 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.review.Review;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Lead;
 import dev.unpick.model.history.Run;
@@ -52,6 +54,27 @@ final class LateRoundsTest {
   }
 
   @Test
+  void aReviewFreesWhatItCovers_thoughLaterRepairsHaveEnded() {
+    var rig = new Rig();
+    EffectId answered = rig.delivered(effect(MAIL, "ann", "hello"));
+    EffectId other = rig.delivered(effect(MAIL, "bob", "hello"));
+    var sources = Map.of(answered.action().position(), new Lead.Source("1-1", false, false));
+    review(rig, 1, sources);
+    rig.repair(answered, null);
+    assertThat(rig.soon()).isEmpty();
+    rig.repair(other, null);
+
+    review(rig, 1, Map.of());
+
+    assertThat(rig.soon()).extracting(Attempt::effect).containsExactly(answered);
+  }
+
+  private static void review(Rig rig, long epoch, Map<Position, Lead.Source> sources) {
+    var review = new Review(epoch, List.of(), Review.Extent.WHOLE, sources, Map.of(), Map.of());
+    rig.outbox.holds().reviewed(Review.Kind.DECISIONS, review);
+  }
+
+  @Test
   void aMessageThatMovesToAnActionWhichHasLostItAgainWaitsForThatActionsDecision() {
     var rig = new Rig();
     Run.Effect mail = effect(MAIL, "ann", "hello");
@@ -61,7 +84,8 @@ final class LateRoundsTest {
     rig.outbox
         .holds()
         .reviewed(
-            Review.Kind.DECISIONS, new Review(2, Review.Extent.WHOLE, sources, Map.of(), Map.of()));
+            Review.Kind.DECISIONS,
+            new Review(2, List.of(), Review.Extent.WHOLE, sources, Map.of(), Map.of()));
     rig.outbox.withhold(List.of(++rig.repair));
     rig.revise(giver, null);
     rig.revise(taker, mail);

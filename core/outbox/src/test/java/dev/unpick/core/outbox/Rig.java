@@ -146,7 +146,9 @@ final class Rig implements OutboxHost {
       outbox
           .holds()
           .reviewed(
-              kind, new Review(Long.MAX_VALUE, Review.Extent.WHOLE, Map.of(), Map.of(), Map.of()));
+              kind,
+              new Review(
+                  Long.MAX_VALUE, List.of(), Review.Extent.WHOLE, Map.of(), Map.of(), Map.of()));
     }
   }
 

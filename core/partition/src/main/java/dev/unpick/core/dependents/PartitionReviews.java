@@ -16,6 +16,7 @@ import dev.unpick.model.history.Run;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -44,7 +45,7 @@ public final class PartitionReviews {
     return new ReviewStatus(
         outbox.holds().wantsReviewFrom(),
         new ReviewStatus.Part(
-            parts.listings().nextUndecidedSince(0, Position.START) != null,
+            parts.listings().nextUndecidedSince(0, List.of(), Position.START) != null,
             lastOf(Review.Kind.DECISIONS)),
         new ReviewStatus.Part(outbox.holds().nextStep(null) != null, lastOf(Review.Kind.STEPS)),
         outbox.holds().stepsEnded());
@@ -108,6 +109,7 @@ public final class PartitionReviews {
               scope.kind(),
               new Review(
                   scope.epoch(),
+                  List.copyOf(scope.stoppable().keySet()),
                   end.extent(),
                   review.found.actions,
                   review.found.addressees,
@@ -133,7 +135,10 @@ public final class PartitionReviews {
                     after ->
                         parts
                             .listings()
-                            .nextUndecidedSince(scope.epoch(), Position.max(after, lapsed)),
+                            .nextUndecidedSince(
+                                scope.epoch(),
+                                scope.stoppable().values(),
+                                Position.max(after, lapsed)),
                     _ -> true),
             found::add);
     return new Open(scope.id(), search, found);

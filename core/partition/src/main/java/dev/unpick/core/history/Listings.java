@@ -14,6 +14,8 @@ import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The actions that each repair has published, and those that await a decision now. */
@@ -41,10 +43,15 @@ public final class Listings {
 
   private final Timelines<Boolean, Boolean> undecided;
 
-  /** Those that an epoch has settled, each with that epoch, until it is done. */
+  /** Those that an epoch has settled, each with that epoch, while reviews may need them. */
   private final Timelines<Boolean, Long> answered;
 
   private final Register<Long> askedLive;
+
+  // How far the pass that forgets answers has got, if one is under way, and what it began with.
+  private @Nullable Position forgottenTo;
+  private long forgottenThrough;
+  private List<Long> spared = List.of();
 
   public Listings(Staging staging, RevisionStore revisions) {
     askedLive = staging.register(Spaces.POSTINGS, Tables.Postings.LIVE_DECISIONS, Codec.NUMBER, 0L);
@@ -157,26 +164,51 @@ public final class Listings {
     setUndecided(position, awaitsDecision);
   }
 
-  /** With those that a later epoch has settled, since what follows from that may be unpublished. */
-  public @Nullable Position nextUndecidedSince(long epoch, Position after) {
+  /**
+   * With those whose answers are not to be relied on yet: a later epoch has settled them, and what
+   * follows from that may be unpublished, or a repair has that may be stopped.
+   *
+   * @param stoppable the epochs of those repairs
+   */
+  public @Nullable Position nextUndecidedSince(
+      long epoch, Collection<Long> stoppable, Position after) {
     Position open = nextUndecided(after);
     var item = answered.next(true, after, 1);
     while (item != null
-        && item.value() <= epoch
+        && isFinal(item.value(), epoch, stoppable)
         && (open == null || item.position().isBefore(open))) {
       item = answered.next(true, item.position(), 1);
     }
     return Position.earlier(open, item == null ? null : item.position());
   }
 
-  /** Forgets some of those that were settled by the epochs that are done. */
-  public void forgetAnswered(long lastDone) {
-    for (int i = 0; i < FORGOTTEN_AT_ONCE; i++) {
-      var first = answered.next(true, Position.START, 1);
-      if (first == null || first.value() > lastDone) {
-        return;
+  private static boolean isFinal(long answeredIn, long through, Collection<Long> stoppable) {
+    return answeredIn <= through && !stoppable.contains(answeredIn);
+  }
+
+  /**
+   * Forgets some of the answers that no review will ask for. Call it again and again.
+   *
+   * @param epoch no review is for an earlier one
+   * @param withheld has every repair that may be stopped
+   */
+  public void forgetAnswered(long epoch, List<Long> withheld) {
+    if (forgottenTo == null && (epoch != forgottenThrough || !withheld.equals(spared))) {
+      forgottenTo = Position.START;
+      forgottenThrough = epoch;
+      spared = withheld;
+    }
+    if (forgottenTo == null) {
+      return;
+    }
+    List<Long> stoppable =
+        withheld.stream().flatMap(it -> revisions.epochsOf(it).stream()).toList();
+    for (int i = 0; i < FORGOTTEN_AT_ONCE && forgottenTo != null; i++) {
+      var next = answered.next(true, forgottenTo, 1);
+      forgottenTo = next == null ? null : next.position();
+      if (next != null && isFinal(next.value(), epoch, stoppable)) {
+        answered.remove(true, next.position());
       }
-      answered.remove(true, first.position());
     }
   }
 }

@@ -82,6 +82,7 @@ final class CoordinatorClient {
   private long lastMoveChanges;
   private long furthestClock;
   private long storedAt;
+  private long reviewedFrom;
   private Lapse lapse = Lapse.NONE;
 
   CoordinatorClient(
@@ -173,7 +174,7 @@ final class CoordinatorClient {
       parts.staging().stopPostponing();
     }
     parts.timestamps().tick();
-    parts.listings().forgetAnswered(repairs.standing().lastDone());
+    parts.listings().forgetAnswered(reviewedFrom, withheld.get());
     new Lapses(parts).tick(lapse);
     earlierFailures.tick(repairs.standing().horizon());
     if (repairs.standing().openRepairs().isEmpty()) {
@@ -285,6 +286,7 @@ final class CoordinatorClient {
       catchUp(directive.furthestClock(), now);
       parts.clock().advance(standing.horizon());
     }
+    reviewedFrom = directive.reviewedFrom();
     followUps.dropBefore(directive.followUpsTaken());
     outbox.done(standing.lastDone(), directive.changedEffects());
     outbox.permits().grant(directive.grants(), directive.movesCopied());

@@ -241,6 +241,7 @@ public final class ControlCodec {
         .number(directive.nettingLostThrough())
         .list(directive.withheld(), Encoder::number)
         .list(directive.awaitingResults(), Encoder::number)
+        .number(directive.reviewedFrom())
         .list(directive.drafts(), ControlCodec::writeDrive)
         .list(directive.questions(), ListSize.CODEC.writer());
     Lapse.CODEC.writer().accept(out, directive.lapse());
@@ -266,6 +267,7 @@ public final class ControlCodec {
         in.number(),
         in.list(Decoder::number),
         in.list(Decoder::number),
+        in.number(),
         in.list(ControlCodec::readDrive),
         in.list(ListSize.CODEC.reader()),
         Lapse.CODEC.reader().apply(in),

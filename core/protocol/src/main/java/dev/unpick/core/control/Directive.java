@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param nettingLostThrough the last epoch whose netting a partition of the service may have lost
  * @param withheld the repairs whose outside effects must wait
  * @param awaitingResults the repairs whose corrections must wait, though their epochs are released
+ * @param reviewedFrom no review of open decisions is, or will be, for an earlier epoch than this
  * @param drafts the open epochs
  * @param questions those of the partition's latest report, which are stored
  * @param callees the digest of the partition's that are stored
@@ -49,6 +50,7 @@ public record Directive(
     long nettingLostThrough,
     List<Long> withheld,
     List<Long> awaitingResults,
+    long reviewedFrom,
     List<Drive> drafts,
     List<ListSize> questions,
     Lapse lapse,
@@ -79,6 +81,7 @@ public record Directive(
         nettingLostThrough,
         withheld,
         awaitingResults,
+        reviewedFrom,
         List.of(),
         questions,
         lapse,

@@ -4,6 +4,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Lead;
 import dev.unpick.model.history.Run;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,17 +13,20 @@ import org.jspecify.annotations.Nullable;
  * Which of a partition's changed effects hang on something that is still open.
  *
  * @param epoch it speaks for the changes up to this one
+ * @param stoppable the repairs of {@link ReviewMessage.Scope#stoppable}
  * @param sources by action, one of the things that it hangs on
  * @param addressees the same by kind and reference, for effects that have not changed too
  * @param tellingOfLeft by kind and reference, the effects that hang on a step which was left
  */
 public record Review(
     long epoch,
+    List<Long> stoppable,
     Extent extent,
     Map<Position, Lead.Source> sources,
     Map<String, Lead.Source> addressees,
     Map<String, Set<EffectId>> tellingOfLeft) {
-  public static final Review NONE = new Review(-1, Extent.WHOLE, Map.of(), Map.of(), Map.of());
+  public static final Review NONE =
+      new Review(-1, List.of(), Extent.WHOLE, Map.of(), Map.of(), Map.of());
 
   public static String addresseeOf(Run.Effect effect) {
     return effect.kind() + " " + effect.reference();

@@ -6,6 +6,7 @@ import dev.unpick.core.flow.Flows;
 import dev.unpick.core.link.Frame;
 import dev.unpick.model.api.SearchStep;
 import dev.unpick.model.codec.Codec;
+import java.util.Map;
 
 /**
  * What the coordinator and a partition tell each other during a {@link Review}. Any may be lost.
@@ -20,8 +21,11 @@ public sealed interface ReviewMessage {
    * One review.
    *
    * @param throughClock no effect that has changed up to the epoch is later
+   * @param stoppable the epoch of each repair that has published, and may yet be taken back. The
+   *     decisions that those have settled count as open, since a stop would open them again
    */
-  record Scope(Version id, Review.Kind kind, long epoch, long throughClock) {}
+  record Scope(
+      Version id, Review.Kind kind, long epoch, long throughClock, Map<Long, Long> stoppable) {}
 
   record Step(Scope scope, SearchStep step) implements ReviewMessage {}
 
