@@ -32,3 +32,21 @@ That rested on its last report, of which a new coordinator had a copy from befor
 ## What it costs
 
 In `unpick demo`, 175 actions and 206 bookings await decisions, and 332 of about 4,700 compensations wait for them. A repair counts as settled without those, so times to settle are not comparable with earlier ones.
+
+## A review is for one epoch
+
+In 0.7.0 a waiting effect needed a review of the *latest* epoch, and a search of steps was dropped for a later one. Under steady repairs no review was ever the latest ([N4507, N4508](bugs/N4507-reviews-are-always-outdated.md)).
+
+Now a review frees each effect that last changed up to its epoch, and the next begins only when all who wait have its outcome. An answered refund so waits for two searches at most.
+A later repair may have raised a decision that it hangs on. The effect then leaves as it would have a moment before that repair.
+
+That needs a review to see the decisions as they were at its epoch. A later answer may close one decision and raise another where the search has already been, and money would then move twice. A trial of eight lines passed the scripts, and had that hole.
+So a partition keeps each answer until the coordinator says that no earlier review is under way.
+
+| Who says when an answer may be forgotten | |
+|---|---|
+| The partition, when the next review begins there (argued) | With no effects there is no review. And a kept answer makes an absent partition hold everybody's refunds |
+| The partition at once, refusing a review that comes too late (argued) | Steady answers could refuse every review |
+| **The coordinator, in each directive** | One number |
+
+The same list of answers mends [N4801](bugs/N4801-money-leaves-after-a-stop.md).
