@@ -35,7 +35,7 @@ That leaves fields which no handler declares. Switching those early would end th
 **No proof helps a ring.** In the script of K42, two services work one row out from each other's by look-ups, and the rejected request reads that row. Its right value hangs on the ring's last hop, whatever is declared.
 So the request waits as long as the replay takes. That costs a commit a hop, as writing the ring did: 40 s of history take about 40 s. Only a quicker replay can meet the 5 s.
 
-A [scout](../deep-chains.md) does that for chains of calls. [A patch](../patches/scout-follows-look-ups.patch) has it follow look-ups too.
+A [scout](../deep-chains.md) does that for chains of calls. It now follows look-ups too.
 
 | Part | Design |
 |---|---|
@@ -53,4 +53,7 @@ One side of a ring is enough, since its drafts send real notices to the other.
 
 The load differed between those two runs. One more with the patch was right too, and its times were not kept. 100 fresh seeds passed, and nobody counted how many of them sent such a scout.
 
-**It is not in 0.7.0,** since it came after the formats were frozen, and adds a table. It has no test or planted fault, and has not met the formatter, the linters, the suites or the benchmarks. Tests that use a ring to make a repair slow may need another way.
+**It came after 0.7.0,** once a second model had read it. K42's script passes with it. In the test kit a ring of 2,000 hops took 3,719 commits of one partition before, and takes fewer than 500 (`RingOfLookUpsTest`).
+The benchmarks were not run with it, and it has no planted fault. Three tests had used a ring to make a repair slow, and now do so in other ways.
+
+The request still waits for the switch. Only the ring's repair is quicker.

@@ -232,15 +232,9 @@ final class WhatRepairsLeaveTest {
   }
 
   private RepairView startASlowRepair() {
-    unpick
-        .cluster()
-        .setConditions(
-            new Conditions() {
-              @Override
-              public long commitDelay(int group) {
-                return 20_000;
-              }
-            });
+    Group agency = unpick.cluster().partitionOf("agency", "a");
+    agency.holdRepair(true);
+    unpick.cluster().timeline().after(10_000_000, () -> agency.holdRepair(false));
     RepairView repair = unpick.startRevoking("bot");
     unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
     assertThat(unpick.show(repair).state()).isNotEqualTo(RepairView.State.DONE);

@@ -3,6 +3,7 @@ package dev.unpick.lab.simulate;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.scout.Signal;
+import dev.unpick.model.Cells;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.List;
 
@@ -55,6 +56,12 @@ final class StrayHints {
             : real.input()
                 .replaceFirst(
                     "\"value\":\\d", "\"value\":" + dice.between(1, Blueprint.VALUES - 1));
-    return new Signal.Prediction(real.position(), input, real.created());
+    return new Signal.Prediction(
+        real.position(),
+        input,
+        real.created(),
+        real.lookUps().stream()
+            .map(it -> dice.below(4) == 0 ? it.with(it.mask(), Cells.EMPTY) : it)
+            .toList());
   }
 }

@@ -68,7 +68,7 @@ final class FenceTest extends ThreeDepots {
         new Conditions() {
           @Override
           public long jobDelay(int group) {
-            return 20_000;
+            return 100_000;
           }
         });
     RepairView repair = unpick.startRevoking("bot");

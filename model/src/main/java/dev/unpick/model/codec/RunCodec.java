@@ -25,7 +25,7 @@ public final class RunCodec {
       new Codec<>(
           (o, s) -> o.number(s.table()).text(s.from()).text(s.to()).list(s.keys(), Encoder::text),
           i -> new Reads.Scan(i.count(), i.text(), i.text(), i.list(Decoder::text)));
-  static final Codec<Reads.Remote> REMOTE =
+  public static final Codec<Reads.Remote> REMOTE =
       new Codec<>(
           (o, r) ->
               o.number(r.partition())

@@ -92,7 +92,8 @@ final class AttemptParts {
     notices = new Notices(parts, messenger, tallies, drafts, queue, sweeps, said);
     var signs = new ChainSigns();
     var pace = new RunAheadWindow(parts.settings().sliceSteps());
-    var guesses = new Guesses(parts, space, queue, drafts, signs);
+    var lookUps = new GuessedLookUps(parts.history(), staging, space, queue, sweeps, said, signs);
+    var guesses = new Guesses(parts, space, queue, drafts, signs, lookUps);
     amendments = new Amendments(parts, space, signs, guesses);
     stuckCalls = new StuckCalls(parts, amendments, rulings);
     handFixes = new HandFixes(parts, rulings, phase);
@@ -100,7 +101,8 @@ final class AttemptParts {
         new Publisher(
             parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence, handFixes,
             frontier);
-    var surveys = new Surveys(parts.history(), keys, queue, drafts, contexts, publisher);
+    var surveys =
+        new Surveys(parts.history(), parts.readers(), keys, queue, drafts, contexts, publisher);
     scouting =
         new Scouting(parts, number, guesses, surveys, signs, pace, tallies, this::queuedFrom);
     var findings =

@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Whether this partition's drafting looks like part of a deep chain, which a scout could hurry.
- * There are two signs: a few amendments at a time that have come a long way, and drafting that is
- * mostly wasted however little it runs ahead. Each scout that fails doubles the evidence that the
- * next needs.
+ * There are three signs: a few amendments at a time that have come a long way, a few notices for
+ * each move of the frontier, and drafting that is mostly wasted however little it runs ahead. Each
+ * scout that fails doubles the evidence that the next needs.
  */
 final class ChainSigns {
   private static final int DEEP_HOPS = 12;
@@ -25,6 +25,12 @@ final class ChainSigns {
   private final @Nullable Position[] amended = new Position[REMEMBERED_CALLS];
   private final int[] hops = new int[REMEMBERED_CALLS];
   private int deepVisits;
+  private int noticedVisits;
+
+  /** The moves of the frontier in a row in which notices have led to only a few visits. */
+  private int narrowMoves;
+
+  private boolean hasLookUps;
   private int evidence;
   private int needed = FIRST_EVIDENCE;
   private long confirmations;
@@ -51,6 +57,26 @@ final class ChainSigns {
   void frontierMoved() {
     add(deepVisits <= NARROW_VISITS ? Math.min(1, deepVisits) : 0);
     deepVisits = 0;
+    narrowMoves = noticedVisits > NARROW_VISITS ? 0 : narrowMoves + Math.min(1, noticedVisits);
+    if (noticedVisits > 0 && narrowMoves >= DEEP_HOPS) {
+      hasLookUps = true;
+      add(1);
+    }
+    noticedVisits = 0;
+  }
+
+  /** A notice has led to a visit. */
+  void noticed() {
+    noticedVisits++;
+  }
+
+  void followedLookUps() {
+    hasLookUps = true;
+  }
+
+  /** Whether the chain seems to pass through look-ups. */
+  boolean hasLookUps() {
+    return hasLookUps;
   }
 
   void stuck() {
@@ -72,6 +98,7 @@ final class ChainSigns {
   void scouted(boolean fruitful) {
     confirmations = 0;
     fruitless = !fruitful;
+    hasLookUps &= fruitful;
     needed = fruitful ? FIRST_EVIDENCE : Math.min(MAX_EVIDENCE, 2 * needed);
     evidence = fruitful ? needed : 0;
   }

@@ -45,6 +45,7 @@ final class Guesses {
   private final RepairQueue queue;
   private final Drafts drafts;
   private final ChainSigns signs;
+  private final GuessedLookUps lookUps;
   private final StateTable<Position, Visit.Offer> stored;
   private final Register<Long> count;
 
@@ -57,7 +58,14 @@ final class Guesses {
    */
   private final TreeMap<Position, Signal.Prediction> predicted = new TreeMap<>();
 
-  Guesses(Parts parts, int space, RepairQueue queue, Drafts drafts, ChainSigns signs) {
+  Guesses(
+      Parts parts,
+      int space,
+      RepairQueue queue,
+      Drafts drafts,
+      ChainSigns signs,
+      GuessedLookUps lookUps) {
+    this.lookUps = lookUps;
     this.parts = parts;
     this.queue = queue;
     this.drafts = drafts;
@@ -75,6 +83,10 @@ final class Guesses {
 
   /** The prediction must not be below this partition's low mark. */
   void take(Signal.Prediction prediction) {
+    if (!prediction.lookUps().isEmpty()) {
+      lookUps.take(prediction);
+      return;
+    }
     Position position = prediction.position();
     Action created = prediction.created();
     if (created != null) {
@@ -116,10 +128,11 @@ final class Guesses {
   /** Every amendment before a position has arrived. Returns whether that refutes a guess. */
   boolean refutedBy(Position safe) {
     predicted.headMap(safe).clear();
-    return !open.isEmpty() && !safe.isBefore(open.firstKey());
+    return lookUps.refutedBy(safe) || (!open.isEmpty() && !safe.isBefore(open.firstKey()));
   }
 
   void withdrawAll() {
+    lookUps.withdrawAll();
     predicted.clear();
     while (!open.isEmpty()) {
       var first = open.firstEntry();
@@ -142,7 +155,17 @@ final class Guesses {
     count.set((long) open.size());
   }
 
+  /** Such an action is visited once for the guess and once for the notice, which is no waste. */
+  boolean hasLookUpsOf(Position action) {
+    return lookUps.has(action);
+  }
+
+  /** Call it before each seal. */
+  void flush() {
+    lookUps.flush();
+  }
+
   Position lowMark() {
-    return open.isEmpty() ? Position.END : open.firstKey();
+    return Position.min(lookUps.lowMark(), open.isEmpty() ? Position.END : open.firstKey());
   }
 }

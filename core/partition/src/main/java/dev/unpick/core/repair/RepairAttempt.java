@@ -367,6 +367,7 @@ public final class RepairAttempt {
     news |= own.neighbours.compare(own.queue.used(), isApplying());
     own.queue.flush();
     own.sweeps.flush();
+    own.scouting.flush();
     own.notices.flush();
     news |= own.publisher.partial().takeNews();
     if (news) {

@@ -1,6 +1,9 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.history.History;
+import dev.unpick.core.history.ReadAges;
+import dev.unpick.core.history.Terms;
+import dev.unpick.core.partition.Readers;
 import dev.unpick.core.replay.JobResources;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.KeyView;
@@ -8,11 +11,13 @@ import dev.unpick.core.replay.Setting;
 import dev.unpick.core.replay.Surveyor;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.scout.Signal;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +26,7 @@ final class Surveys {
   private static final int MAX_WAITING = 256;
 
   private final History history;
+  private final Readers readers;
   private final OpenKeys keys;
   private final RepairQueue queue;
   private final Drafts drafts;
@@ -37,12 +43,14 @@ final class Surveys {
 
   Surveys(
       History history,
+      Readers readers,
       OpenKeys keys,
       RepairQueue queue,
       Drafts drafts,
       JobContexts contexts,
       Publisher publisher) {
     this.history = history;
+    this.readers = readers;
     this.keys = keys;
     this.queue = queue;
     this.drafts = drafts;
@@ -50,12 +58,32 @@ final class Surveys {
     this.publisher = publisher;
   }
 
-  void find(Signal.NeedRow need, Receiver to) {
+  void find(Signal.NeedRow need, Receiver to, long now) {
+    if (need.source() != Signal.OWN) {
+      findLookUps(need, to, now);
+      return;
+    }
     add(
         RowRef.partitionKey(need.row().key()),
         nothing(need.scout(), need.request()),
         surveyor -> surveyor.addPage(need.row(), need.from(), need.steps()),
         to);
+  }
+
+  private void findLookUps(Signal.NeedRow need, Receiver to, long now) {
+    Signal.Found found = nothing(need.scout(), need.request());
+    long term = Terms.remote(need.source(), need.row(), false);
+    Position first = history.ceiling(term, ReadAges.any(Cells.ALL), need.from());
+    Action reader = first == null ? null : drafts.action(first);
+    if (first != null && reader != null) {
+      add(reader.key(), found, surveyor -> surveyor.addLookUps(need, first), to);
+    } else {
+      Position until = Objects.requireNonNullElse(first, Position.END);
+      found
+          .pages()
+          .add(new Signal.Page(need.source(), need.row(), Cells.EMPTY, need.from(), until, true));
+      to.accept(found, now);
+    }
   }
 
   void find(Signal.NeedCall need, Receiver to, long now) {
@@ -126,6 +154,11 @@ final class Surveys {
       queue.review(lease.key);
       publisher.review(lease.key);
       survey.found.steps().replaceAll(this::withQueuedOffer);
+      survey
+          .found
+          .pages()
+          .replaceAll(
+              it -> it.source() != Signal.OWN ? it : it.readBy(readers.of(it.row(), Cells.ALL)));
       survey.to.accept(survey.found, now);
     }
 

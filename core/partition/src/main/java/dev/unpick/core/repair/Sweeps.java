@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class Sweeps {
   private final int seedsPerJob;
   private final TreeSet<Open> all = new TreeSet<>();
   private final Map<Long, Open> latestIdle = new HashMap<>();
+  private BiConsumer<Position, Boolean> onFound = (_, _) -> {};
   private long lastNumber;
   private long indexedIn;
 
@@ -79,6 +81,11 @@ final class Sweeps {
     seedsPerJob = SEEDS_PER_SLICE_STEP * settings.sliceSteps();
     log = new PendingLog<>(staging, space, Tables.Epoch.SWEEPS, Sweep.CODEC);
     log.recover(entry -> file(entry, 0));
+  }
+
+  /** The listener hears of each action that is found, and whether notices may have led to it. */
+  void onFound(BiConsumer<Position, Boolean> listener) {
+    onFound = listener;
   }
 
   void add(Sweep sweep) {
@@ -202,7 +209,9 @@ final class Sweeps {
       // What was not committed when the job began is little, and still in memory.
       new SweepMerge(tails, history, Long.MAX_VALUE)
           .walk(Quota.ofBytes(Long.MAX_VALUE), wantedBytes, this::seed);
+      boolean noticed = taken.stream().anyMatch(open -> open.entry.item().reads() != null);
       for (Seed seed : seeds) {
+        onFound.accept(seed.position, noticed);
         Action drafted = seed.key == null ? drafts.action(seed.position) : null;
         String key = drafted == null ? seed.key : drafted.key();
         if (key != null) {

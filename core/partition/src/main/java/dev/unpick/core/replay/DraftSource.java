@@ -83,7 +83,7 @@ final class DraftSource implements Source {
 
   private RemoteValues.Steady remotes() {
     if (remotes == null) {
-      remotes = setting.remote().steady(view.bench.store);
+      remotes = setting.remote().steady(view.bench.store, position);
     }
     return remotes;
   }
@@ -304,7 +304,7 @@ final class DraftSource implements Source {
               return Objects.requireNonNullElse(
                   setting
                       .remote()
-                      .steady(view.bench.store)
+                      .steady(view.bench.store, position)
                       .at(
                           read.partition(),
                           read.row(),

@@ -1,15 +1,18 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Reads;
 import dev.unpick.model.store.StoreReader;
 import dev.unpick.model.store.Tables;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -36,6 +39,9 @@ public final class RemoteValues {
 
   private final Map<RemoteCell, Steps> steps = new ConcurrentHashMap<>();
   private final int space;
+
+  /** By action, what a scout says that its look-ups will find. Only its own draft sees that. */
+  private final Map<Position, List<Reads.Remote>> guesses = new ConcurrentHashMap<>();
 
   /** Only for the partition's thread. A job brings its own. */
   private final StoreReader store;
@@ -203,7 +209,10 @@ public final class RemoteValues {
     private final Map<Read, Said> seen = new HashMap<>(4);
     private final StoreReader reader;
 
-    private Steady(StoreReader reader) {
+    private final List<Reads.Remote> guessed;
+
+    private Steady(StoreReader reader, List<Reads.Remote> guessed) {
+      this.guessed = guessed;
       this.reader = reader;
     }
 
@@ -215,6 +224,14 @@ public final class RemoteValues {
         Position point,
         @Nullable Value recorded,
         LongFunction<Value> blocks) {
+      for (Reads.Remote guess : guessed) {
+        if (guess.partition() == partition
+            && Cells.has(guess.mask(), cell)
+            && guess.row().equals(row)
+            && guess.point().equals(point)) {
+          return guess.values().get(cell);
+        }
+      }
       var key = RemoteCell.of(partition, row, cell);
       var read = new Read(key, point);
       Said said = seen.get(read);
@@ -226,8 +243,14 @@ public final class RemoteValues {
     }
   }
 
-  Steady steady(StoreReader reader) {
-    return new Steady(reader);
+  Steady steady(StoreReader reader, Position action) {
+    return new Steady(
+        reader, guesses.isEmpty() ? List.of() : guesses.getOrDefault(action, List.of()));
+  }
+
+  /** The action must then be visited again, unless that changes no value. */
+  public void guess(Position action, List<Reads.Remote> lookUps) {
+    guesses.compute(action, (_, _) -> lookUps.isEmpty() ? null : lookUps);
   }
 
   /**

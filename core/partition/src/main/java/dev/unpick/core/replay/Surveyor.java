@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.exec.Suspended;
+import dev.unpick.core.history.ReadAges;
 import dev.unpick.core.history.Schema;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.scout.Signal;
@@ -57,7 +58,7 @@ public final class Surveyor {
             : withinReach(
                 () -> Cells.gather(schema.cells(row.table()), cell -> view.value(row, cell, from)));
     if (values == null || scratch.clear().cells(values).size() > Signal.MAX_PIECE_BYTES) {
-      found.pages().add(new Signal.Page(row, Cells.EMPTY, from, from, true));
+      found.pages().add(new Signal.Page(Signal.OWN, row, Cells.EMPTY, from, from, true));
       return;
     }
     long term = Terms.row(row);
@@ -67,7 +68,30 @@ public final class Surveyor {
       next = view.history().next(term, TOUCHES, next);
     }
     Position until = next == null ? Position.max(from, view.complete()).successor() : next;
-    found.pages().add(new Signal.Page(row, values, from, until, next == null || left > 0));
+    found
+        .pages()
+        .add(new Signal.Page(Signal.OWN, row, values, from, until, next == null || left > 0));
+  }
+
+  /** The next actions that look up another partition's row, for as long as they are this key's. */
+  public void addLookUps(Signal.NeedRow need, Position first) {
+    long term = Terms.remote(need.source(), need.row(), false);
+    Position next = first;
+    boolean stuck = false;
+    for (int left = need.steps(); next != null && left > 0 && !stuck; left--) {
+      Revised reader = view.drafted(next);
+      if (reader != null && !reader.action().key().equals(view.draft.key)) {
+        break;
+      }
+      stuck = !addStep(next);
+      next = stuck ? next : view.history().next(term, ReadAges.any(Cells.ALL), next);
+    }
+    Position until = Objects.requireNonNullElse(next, Position.END);
+    found
+        .pages()
+        .add(
+            new Signal.Page(
+                need.source(), need.row(), Cells.EMPTY, need.from(), until, stuck || next == null));
   }
 
   /** False if the action is too large to send, or its reads take too long to find. */

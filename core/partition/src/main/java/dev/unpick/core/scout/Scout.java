@@ -26,7 +26,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replays a chain across partitions in memory, and tells each the inputs that its calls will get.
+ * Replays a chain across partitions in memory, and tells each what its calls and look-ups will get.
  * They can then draft thousands of hops at once, where they would have waited for each. It starts
  * from one action whose draft is final, and follows the calls and rows that differ from history,
  * asking for their recorded actions in bulk. It ends at the first thing that it cannot know.
@@ -64,6 +64,13 @@ public final class Scout {
   /** Changed live calls whose actions have not been sent yet. An action makes a bounded number. */
   private final ArrayDeque<Sought> sought = new ArrayDeque<>();
 
+  private final boolean followsLookUps;
+
+  /** The readers of changed rows that have yet to be asked for their look-ups. */
+  private final ArrayDeque<Readers> unasked = new ArrayDeque<>();
+
+  private record Readers(int partition, int source, RowRef row, Position from) {}
+
   private int requests;
 
   /** The request that the next step waits for, or 0. */
@@ -89,7 +96,9 @@ public final class Scout {
       Catalog catalog,
       Settings settings,
       Radio radio,
+      boolean followsLookUps,
       long now) {
+    this.followsLookUps = followsLookUps;
     start = first.scout();
     this.catalog = catalog;
     this.settings = settings;
@@ -150,6 +159,11 @@ public final class Scout {
       await(
           ask(call.partition, new Signal.NeedCall(start, ++requests, call.parent, call.index)),
           now);
+    } else if (unasked.poll()
+        instanceof Readers(int reader, int source, RowRef ref, Position from)) {
+      await(
+          ask(reader, new Signal.NeedRow(start, ++requests, source, ref, from, FIRST_PAGE_STEPS)),
+          now);
     } else if (row != null && !row.page.last()) {
       await(row.request != 0 ? row.request : askForMore(row), now);
     } else if (row != null || step == null) {
@@ -163,12 +177,16 @@ public final class Scout {
   private boolean take(Signal.Step step, long now) {
     Action action = step.action();
     String input = inputOf(step);
-    var source = new StepSource(scoutState, step);
+    var source = new StepSource(scoutState, step, followsLookUps);
     RowRef missing;
     try {
       Run run = input == null ? Run.CANCELLED : replay(step, input, source);
       missing = unfollowedChange(step, run);
       if (missing == null) {
+        if (!source.predicted().isEmpty()) {
+          dispatches.predict(
+              step.partition(), Signal.Prediction.ofLookUps(action.position(), source.predicted()));
+        }
         pass(step, input, run, source.hops());
       }
     } catch (Suspended e) {
@@ -181,7 +199,8 @@ public final class Scout {
       await(
           ask(
               step.partition(),
-              new Signal.NeedRow(start, ++requests, missing, action.position(), FIRST_PAGE_STEPS)),
+              new Signal.NeedRow(
+                  start, ++requests, Signal.OWN, missing, action.position(), FIRST_PAGE_STEPS)),
           now);
     }
     return input != null;
@@ -252,7 +271,7 @@ public final class Scout {
     if (parent != null) {
       dispatches.predict(
           step.partition(),
-          new Signal.Prediction(
+          Signal.Prediction.ofCall(
               position, input, position.isLive() ? null : action.with(Run.CANCELLED)));
       // Only news counts towards what the scout has achieved.
       hops = Math.max(hops, parent.hops + (Objects.equals(input, step.offered()) ? 0 : 1));
@@ -273,6 +292,10 @@ public final class Scout {
         ScoutState.Row row = scoutState.row(step.partition(), write.row(), position);
         if (row != null) {
           row.hops = Math.max(row.hops, hops);
+          if (followsLookUps) {
+            row.writtenAt(position);
+            followLookUps(step, run, row);
+          }
         }
       }
     }
@@ -281,6 +304,18 @@ public final class Scout {
       madeCalls.pollFirstEntry();
     }
     followCalls(step, run);
+  }
+
+  private void followLookUps(Signal.Step step, Run run, ScoutState.Row row) {
+    RowRef ref = row.page.row();
+    for (int reader : row.page.readers()) {
+      var readers = new Readers(reader, step.partition(), ref, step.action().position());
+      if (!scoutState.followsLookUps(reader, step.partition(), ref)
+          && Write.differences(step.action().run().write(ref), run.write(ref)) != 0
+          && !unasked.contains(readers)) {
+        unasked.add(readers);
+      }
+    }
   }
 
   private void followCalls(Signal.Step step, Run run) {
@@ -323,7 +358,8 @@ public final class Scout {
     row.request =
         ask(
             row.partition,
-            new Signal.NeedRow(start, ++requests, row.page.row(), row.page.until(), steps));
+            new Signal.NeedRow(
+                start, ++requests, row.page.source(), row.page.row(), row.page.until(), steps));
     return row.request;
   }
 

@@ -32,9 +32,15 @@ final class ScoutState {
   private final PriorityQueue<Row> byEnd =
       new PriorityQueue<>(Comparator.comparing((Row row) -> row.page.until()));
 
+  /** A look-up reads at a point shortly before its action, so only recent values are needed. */
+  private static final int VERSIONS = 64;
+
+  record Version(Cells values, int hops) {}
+
   private record LiveCall(Position parent, int index) {}
 
-  private record Address(int partition, RowRef row) {}
+  /** The source is as in {@link Signal.NeedRow}. */
+  private record Address(int partition, int source, RowRef row) {}
 
   /** A row that the scout follows. Its page is the latest that it was sent. */
   static final class Row {
@@ -47,6 +53,9 @@ final class ScoutState {
     /** How many predicted calls in a row led to its values. */
     int hops;
 
+    /** Its last few values, by the action that left each. */
+    final TreeMap<Position, Version> versions = new TreeMap<>();
+
     /** The request for its next page, or 0. */
     int request;
 
@@ -55,6 +64,13 @@ final class ScoutState {
       this.page = page;
       from = page.from();
       values = page.values();
+    }
+
+    void writtenAt(Position position) {
+      versions.put(position, new Version(values, hops));
+      if (versions.size() > VERSIONS) {
+        versions.pollFirstEntry();
+      }
     }
   }
 
@@ -66,7 +82,7 @@ final class ScoutState {
       }
     }
     for (Signal.Page page : found.pages()) {
-      var address = new Address(partition, page.row());
+      var address = new Address(partition, page.source(), page.row());
       Row known = rows.get(address);
       if (known == null || page.from().isBefore(known.from)) {
         byEnd.remove(known);
@@ -105,9 +121,13 @@ final class ScoutState {
     return calls.contains(new LiveCall(parent, index));
   }
 
+  boolean followsLookUps(int reader, int source, RowRef row) {
+    return rows.containsKey(new Address(reader, source, row));
+  }
+
   /** Null unless the row's values are known at a position. */
   @Nullable Row row(int partition, RowRef ref, Position position) {
-    Row row = rows.get(new Address(partition, ref));
+    Row row = rows.get(new Address(partition, Signal.OWN, ref));
     return row == null || position.isBefore(row.from) ? null : row;
   }
 

@@ -7,7 +7,9 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.codec.RunCodec;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Reads;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +22,17 @@ public sealed interface Signal {
    */
   int MAX_PIECE_BYTES = 8192;
 
+  /** As a source, the partition that is asked. */
+  int OWN = 0;
+
   /** Where the scout began, which also names it. A later scout replaces an earlier one. */
   Position scout();
 
-  /** Asks for a row as it is drafted before a position, and the next actions that touch it. */
-  record NeedRow(Position scout, int request, RowRef row, Position from, int steps)
+  /**
+   * Asks for a row as it is drafted before a position, and the next actions that touch it. With a
+   * source other than {@link #OWN}, the row is that partition's, and the actions look it up.
+   */
+  record NeedRow(Position scout, int request, int source, RowRef row, Position from, int steps)
       implements Signal {}
 
   /** Asks for the action of a call that was sent live, and the rows that it wrote. */
@@ -61,22 +69,56 @@ public sealed interface Signal {
    * there until another, excluded.
    *
    * @param last nothing more is to be had
+   * @param readers the partitions that have looked the row up
    */
-  record Page(RowRef row, Cells values, Position from, Position until, boolean last) {}
+  record Page(
+      int source,
+      RowRef row,
+      Cells values,
+      Position from,
+      Position until,
+      boolean last,
+      List<Integer> readers) {
+    public Page(int source, RowRef row, Cells values, Position from, Position until, boolean last) {
+      this(source, row, values, from, until, last, List.of());
+    }
+
+    public Page readBy(List<Integer> partitions) {
+      return new Page(source, row, values, from, until, last, partitions);
+    }
+  }
 
   /**
    * The input that a call will be given, or null if it will be withdrawn.
    *
    * @param created the action, for a call that was not sent live
+   * @param lookUps if there are any, it says only what these will find
    */
-  record Prediction(Position position, @Nullable String input, @Nullable Action created) {}
+  record Prediction(
+      Position position,
+      @Nullable String input,
+      @Nullable Action created,
+      List<Reads.Remote> lookUps) {
+    static Prediction ofCall(Position position, @Nullable String input, @Nullable Action created) {
+      return new Prediction(position, input, created, List.of());
+    }
+
+    static Prediction ofLookUps(Position position, List<Reads.Remote> lookUps) {
+      return new Prediction(position, null, null, lookUps);
+    }
+  }
 
   private static void write(Encoder out, Signal signal) {
     out.position(signal.scout());
     var _ =
         switch (signal) {
           case NeedRow s ->
-              out.number(0).number(s.request).row(s.row).position(s.from).number(s.steps);
+              out.number(0)
+                  .number(s.request)
+                  .number(s.source)
+                  .row(s.row)
+                  .position(s.from)
+                  .number(s.steps);
           case NeedCall s -> out.number(1).number(s.request).position(s.parent).number(s.index);
           case Found s ->
               out.number(2)
@@ -85,11 +127,13 @@ public sealed interface Signal {
                   .list(
                       s.pages,
                       (o, page) ->
-                          o.row(page.row)
+                          o.number(page.source)
+                              .row(page.row)
                               .cells(page.values)
                               .position(page.from)
                               .position(page.until)
-                              .flag(page.last));
+                              .flag(page.last)
+                              .list(page.readers, Encoder::count));
           case Predicted s ->
               out.number(3)
                   .position(s.through)
@@ -99,7 +143,8 @@ public sealed interface Signal {
                       (o, each) ->
                           o.position(each.position)
                               .optional(each.input, Encoder::text)
-                              .optional(each.created, HistoryCodec.ACTION.writer()));
+                              .optional(each.created, HistoryCodec.ACTION.writer())
+                              .list(each.lookUps, RunCodec.REMOTE.writer()));
         };
   }
 
@@ -112,7 +157,7 @@ public sealed interface Signal {
     Position scout = in.position();
     int tag = in.count();
     return switch (tag) {
-      case 0 -> new NeedRow(scout, in.count(), in.row(), in.position(), in.count());
+      case 0 -> new NeedRow(scout, in.count(), in.count(), in.row(), in.position(), in.count());
       case 1 -> new NeedCall(scout, in.count(), in.position(), in.count());
       case 2 ->
           new Found(
@@ -124,7 +169,16 @@ public sealed interface Signal {
                           i.count(),
                           HistoryCodec.ACTION.reader().apply(i),
                           i.optional(Decoder::text))),
-              in.list(i -> new Page(i.row(), i.cells(), i.position(), i.position(), i.flag())));
+              in.list(
+                  i ->
+                      new Page(
+                          i.count(),
+                          i.row(),
+                          i.cells(),
+                          i.position(),
+                          i.position(),
+                          i.flag(),
+                          i.list(Decoder::count))));
       case 3 ->
           new Predicted(
               scout,
@@ -135,7 +189,8 @@ public sealed interface Signal {
                       new Prediction(
                           i.position(),
                           i.optional(Decoder::text),
-                          i.optional(HistoryCodec.ACTION.reader()))));
+                          i.optional(HistoryCodec.ACTION.reader()),
+                          i.list(RunCodec.REMOTE.reader()))));
       default -> throw Decoder.unknown("signal", tag);
     };
   }

@@ -2,11 +2,15 @@ package dev.unpick.core.scout;
 
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The data as a scout sees it: the rows that it follows, and otherwise what the step's run saw. */
@@ -17,8 +21,11 @@ final class StepSource implements Source {
   private final Run published;
   private @Nullable RowRef missing;
   private int hops;
+  private final boolean followsLookUps;
+  private final List<Reads.Remote> predicted = new ArrayList<>();
 
-  StepSource(ScoutState scoutState, Signal.Step step) {
+  StepSource(ScoutState scoutState, Signal.Step step, boolean followsLookUps) {
+    this.followsLookUps = followsLookUps;
     this.scoutState = scoutState;
     partition = step.partition();
     position = step.action().position();
@@ -61,12 +68,26 @@ final class StepSource implements Source {
 
   @Override
   public Position readPoint(int source, RowRef row) {
-    return position;
+    return Objects.requireNonNullElse(published.reads().lookupPoint(source, row), position);
   }
 
   @Override
   public Value remote(int source, RowRef row, Position point, int cell) {
-    return orSuspend(published.reads().lookedUp(source, row, cell));
+    Value drafted = orSuspend(published.reads().lookedUp(source, row, cell));
+    ScoutState.Row followed = followsLookUps ? scoutState.row(source, row, position) : null;
+    var version = followed == null ? null : followed.versions.lowerEntry(point);
+    if (version == null) {
+      return drafted;
+    }
+    Cells values = version.getValue().values().only(Cells.bit(cell));
+    predicted.add(new Reads.Remote(source, row, point, Cells.bit(cell), values, false));
+    hops = Math.max(hops, version.getValue().hops() + (values.get(cell).equals(drafted) ? 0 : 1));
+    return values.get(cell);
+  }
+
+  /** The look-ups that have got their values from the scout's own replay. */
+  List<Reads.Remote> predicted() {
+    return predicted;
   }
 
   @Override
