@@ -40,7 +40,9 @@ In 0.7.0 a waiting effect needed a review of the *latest* epoch, and a search of
 Now a review frees each effect that last changed up to its epoch, and the next begins only when all who wait have its outcome. An answered refund so waits for two searches at most.
 A later repair may have raised a decision that it hangs on. The effect then leaves as it would have a moment before that repair.
 
-That needs a review to see the decisions as they were at its epoch. A later answer may close one decision and raise another where the search has already been, and money would then move twice. A trial of eight lines passed the scripts, and had that hole.
+Messages need more. At first a customer then got two corrections (`RerunTest`): the mails that an answer had freed left before the one that it had changed. So for a message, a review of decisions counts only once the review of steps has reached its epoch.
+
+A review must also see the decisions as they were at its epoch. A later answer may close one decision and raise another where the search has already been, and money would then move twice. A trial of eight lines passed the scripts, and had that hole.
 So a partition keeps each answer until the coordinator says that no earlier review is under way.
 
 | Who says when an answer may be forgotten | |
