@@ -308,7 +308,7 @@ public final class Cut {
     return files;
   }
 
-  private void install(Group group, Path store) {
+  static void install(Group group, Path store) {
     if (group.base() != null) {
       Path fetched = Folders.create(store.resolve("fetched"));
       forEachFile(
@@ -322,7 +322,7 @@ public final class Cut {
     }
   }
 
-  private void forEachFile(Group group, BiConsumer<Base, Checkpoint.File> action) {
+  private static void forEachFile(Group group, BiConsumer<Base, Checkpoint.File> action) {
     if (group.base() != null) {
       Base base = group.source.base(group.base());
       Concurrently.forEach(
@@ -337,7 +337,7 @@ public final class Cut {
         .gather(Gatherers.mapConcurrent(ahead, it -> read.apply(group.source.batchesOf(it))));
   }
 
-  private static List<Batch> decode(byte[] chunk) {
+  static List<Batch> decode(byte[] chunk) {
     var batches = new ArrayList<Batch>();
     for (var in = new Decoder(chunk); in.hasMore(); ) {
       batches.add(BatchCodec.BATCH.reader().apply(in));

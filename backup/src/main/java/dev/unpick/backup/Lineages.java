@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Lineages(Map<Integer, Long> latest, SortedMap<Integer, Fork> forks) {
   /** Longer than an election keeps a group out of every node's files. */
-  private static final long ELECTION_MICROS = TimeUnit.SECONDS.toMicros(30);
+  static final long ELECTION_MICROS = TimeUnit.SECONDS.toMicros(30);
 
   record Fork(long leftOut, long resumed) {}
 

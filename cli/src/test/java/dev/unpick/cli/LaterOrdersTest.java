@@ -1,5 +1,8 @@
 package dev.unpick.cli;
 
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -80,6 +83,65 @@ class LaterOrdersTest extends InProcessCafe {
     JsonNode offered = exits(0, "restore", at).get("revocations");
 
     assertThat(offered.findValuesAsText("principal")).containsExactly("bot");
+  }
+
+  /** The log files of the middle order go bad. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ordersOnBothSidesOfLaterDamageAreHonoured_andItHoldsTheRelease(boolean isDeleted)
+      throws Exception {
+    String at;
+    List<Path> struck;
+    try (var _ = start("n1");
+        var _ = start("n2")) {
+      edit("cafe.menu", "price=90", "clerk");
+      at = backedUp();
+      exits(0, "erase", "cafe", ON_N1, "--reason=Before");
+      exits(0, "revoke", "bot", "--reason=Before");
+      backedUp();
+      List<Path> sound = logs();
+      exits(0, "revoke", "unknown", "--reason=Lost");
+      backedUp();
+      struck = logs().stream().filter(it -> !sound.contains(it)).toList();
+      exits(0, "erase", "cafe", ON_N2, "--reason=After");
+      exits(0, "revoke", "late", "--reason=After");
+      backedUp();
+    }
+    for (Path log : struck) {
+      byte[] bytes = Files.readAllBytes(log);
+      bytes[0] ^= 1;
+      Files.delete(log);
+      if (!isDeleted) {
+        Files.write(log, bytes);
+      }
+    }
+    Files.move(folder.resolve("data"), folder.resolve("lost"));
+
+    exits(0, "restore", at);
+
+    try (var _ = start("n1");
+        var _ = start("n2")) {
+      assertThat(exits(0, "erasures").findValuesAsText("reason"))
+          .containsExactly("After", "Before");
+      for (String agent : List.of("bot", "late")) {
+        var write = run(cluster, "edit", "cafe.menu", "tea", "price=1", "--insert", "--as=" + agent);
+        assertThat(write.toString()).contains("revoked");
+      }
+      assertThat(exits(0, "restore", "status").at("/restore/unread/0").asText())
+          .contains("erasures");
+      exits(0, "revoke", "bot", "--reason=Again");
+      assertThat(run(cluster, "restore", "release", "--reason=r").toString())
+          .contains("erased rows may be back");
+      exits(0, "restore", "release", "--reason=r", "--without-revocations");
+      assertThat(exits(0, "decision", "show", "1:history-lost").toString())
+          .contains("erased rows may be back");
+    }
+  }
+
+  private List<Path> logs() throws IOException {
+    try (Stream<Path> files = Files.walk(folder.resolve("first/log"))) {
+      return files.filter(it -> it.getFileName().toString().matches("\\d.*-n1")).toList();
+    }
   }
 
   @Test

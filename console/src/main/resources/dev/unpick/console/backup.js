@@ -27,8 +27,7 @@ function backupView({ url, windows, lagSeconds, troubles }) {
   ];
 }
 
-function release(revocations) {
-  const withoutRevocations = revocations.length > 0;
+function release(withoutRevocations) {
   const body = [
     h("p", {}, "The old cluster must be off, or both may send the same effect."),
     withoutRevocations && h("p.banner.bad", {}, "The effects of those whose revocations are lost leave too."),
@@ -38,16 +37,18 @@ function release(revocations) {
   );
 }
 
-function restoreView({ cutMicros, held, revocations }, { items, next }) {
+function restoreView({ cutMicros, held, revocations, unread }, { items, next }) {
   if (!held) return [];
   const principals = [...new Set(revocations.map((each) => each.principal))];
   const effect = ({ kind, reference, payload }) => cells(kind, reference, payload);
+  const lacksOrders = revocations.length + unread.length > 0;
   return [
     h("p.banner.warn", {}, "Restored to ", time(cutMicros), ". Outside effects are held."),
+    unread.map((line) => h("p.holdup", {}, line)),
     principals.length > 0 && h("p.holdup", {}, `Revoked since, and not yet again: ${principals.join(", ")}`),
     items.length > 0 && table(["May have left already", "Reference", "Payload"], items.map(effect)),
     next && h("p", {}, "For the rest, run ", h("code", {}, "unpick restore status")),
-    session.mayOperate && h("p", {}, h("button", { onclick: () => release(revocations) }, "Release effects…")),
+    session.mayOperate && h("p", {}, h("button", { onclick: () => release(lacksOrders) }, "Release effects…")),
   ];
 }
 

@@ -1,5 +1,6 @@
 package dev.unpick.backup.objects;
 
+import java.util.function.Consumer;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -22,12 +23,18 @@ public final class BackupException extends RuntimeException {
 
   /** Empty if what is read is missing or damaged. A store that does not answer still throws. */
   public static <T> Optional<T> ifSound(Supplier<T> read) {
+    return ifSound(read, _ -> {});
+  }
+
+  /** The same, and it tells why the result is empty. */
+  public static <T> Optional<T> ifSound(Supplier<T> read, Consumer<BackupException> otherwise) {
     try {
       return Optional.of(read.get());
     } catch (BackupException e) {
       if (e.isPassing()) {
         throw e;
       }
+      otherwise.accept(e);
       return Optional.empty();
     }
   }

@@ -162,6 +162,7 @@ public final class RestoreCommand extends TerminalCommand {
                   status.held()
                       ? "are held until `unpick restore release`"
                       : "have been released"));
+      status.unread().forEach(it -> terminal.say("\n" + it + "."));
       offer(terminal, status.revocations());
       terminal.say(
           "\n"
@@ -190,7 +191,7 @@ public final class RestoreCommand extends TerminalCommand {
 
     @Option(
         names = "--without-revocations",
-        description = "Although lost revocations have not been ordered again.")
+        description = "Although lost revocations have not been ordered again, or may be unknown.")
     private boolean withoutRevocations;
 
     @Override

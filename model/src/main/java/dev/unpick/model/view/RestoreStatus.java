@@ -1,5 +1,6 @@
 package dev.unpick.model.view;
 
+import static java.util.Objects.requireNonNullElse;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Selector;
 import java.util.List;
@@ -11,10 +12,23 @@ import org.jspecify.annotations.Nullable;
  * @param cutMicros the commit time that it went back to; 0 if it was never restored
  * @param held whether outside effects still wait for an operator's word
  * @param revocations those that were ordered after the cut, and have not been ordered again
+ * @param unread while effects are held, why some later orders may be unknown: a line for each part
+ *     of the backup that could not be read
  */
 public record RestoreStatus(
-    long cutMicros, long restoredMicros, boolean held, List<LaterRevocation> revocations) {
+    long cutMicros, long restoredMicros, boolean held, List<LaterRevocation> revocations, @Nullable List<String> unread) {
   public static final RestoreStatus NONE = new RestoreStatus(0, 0, false, List.of());
+
+  public RestoreStatus(
+      long cutMicros, long restoredMicros, boolean held, List<LaterRevocation> revocations) {
+    this(cutMicros, restoredMicros, held, revocations, List.of());
+  }
+
+  /** Release 0.7.0 stored none. */
+  @Override
+  public List<String> unread() {
+    return requireNonNullElse(unread, List.of());
+  }
 
   /**
    * A revocation that the restore has lost. The bounds are null where it had none.

@@ -90,6 +90,11 @@ record BackupRoutes(BackupAgent agent, Catalog catalog, Groups groups, AuditRout
           "The restore has lost revocations, such as that of %s, whose effects would leave too. Apply them again, or release without them"
               .formatted(status.revocations().getFirst().principal()));
     }
+    if (!status.unread().isEmpty() && !Boolean.TRUE.equals(order.withoutRevocations())) {
+      throw new RefusedException(
+          Problem.CONFLICT,
+          status.unread().getFirst() + ". Then release with --without-revocations");
+    }
     audit.admit(exchange, order.reason(), "release", "the effects that the restore held");
     var release = new RestoreCommand.ReleaseRestore();
     IntStream.rangeClosed(1, catalog.partitionCount())

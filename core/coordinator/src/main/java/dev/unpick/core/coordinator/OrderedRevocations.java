@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.model.history.Ruling;
@@ -15,9 +16,13 @@ final class OrderedRevocations {
   private final List<Ruling.Revoke> open;
 
   OrderedRevocations(RepairStore repairs) {
-    current = repairs.revocations().current();
-    trails = repairs.revocations().trails();
-    open = repairs.openRevocations();
+    this(repairs.revocations(), repairs.openRevocations());
+  }
+
+  OrderedRevocations(RevocationLog log, List<Ruling.Revoke> open) {
+    current = log.current();
+    trails = log.trails();
+    this.open = open;
   }
 
   /** Those about whom no other history has all that this one has, and more. */

@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.loss.LaterOrders;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.AuditEntry;
@@ -32,7 +33,7 @@ import java.util.stream.Stream;
 
 /**
  * Finds what a restore loses of operators' orders, by comparing the coordinator's store at the cut
- * with the last of each incarnation that ran later. It outlives those stores.
+ * with the last of each history that ran later. It outlives those stores.
  */
 public final class OrdersAfterCut {
   private static final int MOST_LISTED = 1000;
@@ -55,6 +56,7 @@ public final class OrdersAfterCut {
   private final Map<Long, List<RepairView.Order>> active = new TreeMap<>();
 
   private final SortedSet<String> lines = new TreeSet<>();
+  private final SortedSet<String> unread = new TreeSet<>();
   private final OptionalLong release;
   private boolean answersEffects;
   private boolean hasPeoplesOrders;
@@ -85,6 +87,22 @@ public final class OrdersAfterCut {
     new AuditTrail(staging).forEach(this::listEntry);
     answersEffects |= !RunningRelease.in(later).equals(release);
     return this;
+  }
+
+  /**
+   * Takes the blocks and revocations from scraps of a later store, which are of no use for the rest.
+   */
+  public void compareScraps(Store scraps) {
+    histories.add(new OrderedRevocations(new RevocationLog(new Staging(scraps, 0, 1)), List.of()));
+  }
+
+  /** Notes that a part of the later time cannot be read, and so may have had any order. */
+  public void miss(String cause) {
+    doubtEffects();
+    unread.add(
+        cause
+            + ". So some later erasures and revocations may be lost, and erased rows may be back."
+            + " Give each again that `unpick erasures` and `unpick restore status` do not list");
   }
 
   /** Nothing shows that the effects which were open at the cut have not left in another way. */
@@ -135,24 +153,24 @@ public final class OrdersAfterCut {
   /**
    * Gives the restored store the orders to erase that it lacks, which are then carried out again.
    *
+   * @param later it may be scraps
    * @param commit applies a batch to that store
    */
   public void saveErasures(Store later, Store restored, Consumer<Batch> commit) {
-    var theirs = new Erasures(new Staging(later, 0, 1));
+    var theirs = new ErasureTables(new Staging(later, 0, 1));
     var staging = new Staging(restored, 0, 1);
     var own = new Erasures(staging);
     var trail = new AuditTrail(staging);
     var known = new HashSet<Long>();
     LongStream.rangeClosed(1, own.lastId()).forEach(id -> known.add(own.order(id).stamp()));
-    for (long id = 1; id <= theirs.lastId(); id++) {
-      ErasureCommand.Order order = theirs.order(id);
+    for (ErasureCommand.Order order : theirs.orders()) {
       if (known.contains(order.stamp())) {
         continue;
       }
       hasPeoplesOrders = true;
       Map<Integer, ErasureCommand.Part> parts = theirs.partsOf(order);
       if (parts == null) {
-        String what = "erasure %d, whose keys are no longer known".formatted(id);
+        String what = "erasure %d, whose keys are no longer known".formatted(order.id());
         list(order.stamp(), order.principal(), what, order.reason());
         continue;
       }
@@ -180,7 +198,7 @@ public final class OrdersAfterCut {
     if (lines.size() > MOST_LISTED) {
       others.add("There were %d more orders".formatted(lines.size() - MOST_LISTED));
     }
-    return new LaterOrders(List.copyOf(revocations), List.copyOf(blocked), others, answersEffects);
+    return new LaterOrders(List.copyOf(revocations), List.copyOf(blocked), others, answersEffects, List.copyOf(unread));
   }
 
   private void listOrders(Repair repair, RepairStore repairs) {

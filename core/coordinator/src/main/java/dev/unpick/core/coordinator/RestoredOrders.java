@@ -47,7 +47,7 @@ final class RestoredOrders {
 
   static void takeOver(LastRestore restore, RepairStore repairStore, long now) {
     LaterOrders lost = restore.takeLaterOrders();
-    if (lost.equals(LaterOrders.NONE) && !repairStore.moves().hasRestored()) {
+    if (lost.isEmpty() && !repairStore.moves().hasRestored()) {
       return;
     }
     Repair record = repairStore.create(Repair.Kind.LOST, List.of(), AUTHOR, now);

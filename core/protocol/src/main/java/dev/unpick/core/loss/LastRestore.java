@@ -88,6 +88,9 @@ public final class LastRestore {
             true,
             group == Catalog.COORDINATOR
                 ? LaterOrders.union(last.status.get().revocations(), lost.revocations())
+                : List.of(),
+            group == Catalog.COORDINATOR
+                ? LaterOrders.union(last.status.get().unread(), lost.unread())
                 : List.of()));
     last.uneven.set(isEven ? 0L : 1L);
     last.birth.set(originMicros - CLOCKS_APART_MICROS);
@@ -98,7 +101,7 @@ public final class LastRestore {
                 new LaterOrders(
                     List.of(),
                     lost.blocked(),
-                    group == Catalog.COORDINATOR ? lost.others() : List.of(),
+                    group == Catalog.COORDINATOR ? LaterOrders.union(lost.unread(), lost.others()) : List.of(),
                     lost.answersEffects() || (!isEven && group != Catalog.COORDINATOR))));
     if (group == Catalog.COORDINATOR) {
       TopologyStore.forget(staging);
@@ -155,7 +158,7 @@ public final class LastRestore {
   /** Returns them once. */
   public LaterOrders takeLaterOrders() {
     LaterOrders taken = later.get();
-    if (!taken.equals(LaterOrders.NONE)) {
+    if (!taken.isEmpty()) {
       later.set(LaterOrders.NONE);
     }
     return taken;
@@ -194,7 +197,7 @@ public final class LastRestore {
             .filter(it -> !isOrderedAgain(it, current.of(it.principal()), planned))
             .toList();
     return new Reply.Restored(
-        new RestoreStatus(last.cutMicros(), last.restoredMicros(), last.held(), open),
+        new RestoreStatus(last.cutMicros(), last.restoredMicros(), last.held(), open, last.unread()),
         new Page<>(List.of(), null));
   }
 
