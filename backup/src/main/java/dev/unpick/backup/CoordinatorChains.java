@@ -1,6 +1,5 @@
 package dev.unpick.backup;
 
-import java.util.Iterator;
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.store.Batch;
@@ -13,6 +12,7 @@ import dev.unpick.storage.file.Folders;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,8 +1,5 @@
 package dev.unpick.cli;
 
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -22,8 +19,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Orders that come after a repair which an outage holds up, or after a restore. */
 @Timeout(180)
@@ -124,7 +124,8 @@ class LaterOrdersTest extends InProcessCafe {
       assertThat(exits(0, "erasures").findValuesAsText("reason"))
           .containsExactly("After", "Before");
       for (String agent : List.of("bot", "late")) {
-        var write = run(cluster, "edit", "cafe.menu", "tea", "price=1", "--insert", "--as=" + agent);
+        var write =
+            run(cluster, "edit", "cafe.menu", "tea", "price=1", "--insert", "--as=" + agent);
         assertThat(write.toString()).contains("revoked");
       }
       assertThat(exits(0, "restore", "status").at("/restore/unread/0").asText())

@@ -1,7 +1,7 @@
 package dev.unpick.backup.objects;
 
-import java.util.function.Consumer;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A backup cannot be reached, or does not hold what is asked for. The message is for operators. */

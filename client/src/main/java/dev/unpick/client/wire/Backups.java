@@ -30,7 +30,8 @@ public final class Backups {
   /**
    * Lets outside effects leave after a restore.
    *
-   * @param withoutRevocations true to do so although lost revocations have not been ordered again, or may be unknown
+   * @param withoutRevocations true to do so although lost revocations have not been ordered again,
+   *     or may be unknown
    */
   public record Release(String reason, @Nullable Boolean withoutRevocations) {}
 }

@@ -1,6 +1,7 @@
 package dev.unpick.model.view;
 
 import static java.util.Objects.requireNonNullElse;
+
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Selector;
 import java.util.List;
@@ -16,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  *     of the backup that could not be read
  */
 public record RestoreStatus(
-    long cutMicros, long restoredMicros, boolean held, List<LaterRevocation> revocations, @Nullable List<String> unread) {
+    long cutMicros,
+    long restoredMicros,
+    boolean held,
+    List<LaterRevocation> revocations,
+    @Nullable List<String> unread) {
   public static final RestoreStatus NONE = new RestoreStatus(0, 0, false, List.of());
 
   public RestoreStatus(

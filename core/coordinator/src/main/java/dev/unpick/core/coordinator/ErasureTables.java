@@ -2,15 +2,15 @@ package dev.unpick.core.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.unpick.model.codec.Keys;
-import dev.unpick.model.store.Spaces;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
-import dev.unpick.model.store.Tables;
 import dev.unpick.model.api.ErasureCommand.Order;
 import dev.unpick.model.api.ErasureCommand.Part;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

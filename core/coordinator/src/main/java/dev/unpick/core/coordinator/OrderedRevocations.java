@@ -1,7 +1,7 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.RestoreStatus.LaterRevocation;

@@ -1,7 +1,7 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.loss.LaterOrders;
+import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.Control;
@@ -90,7 +90,8 @@ public final class OrdersAfterCut {
   }
 
   /**
-   * Takes the blocks and revocations from scraps of a later store, which are of no use for the rest.
+   * Takes the blocks and revocations from scraps of a later store, which are of no use for the
+   * rest.
    */
   public void compareScraps(Store scraps) {
     histories.add(new OrderedRevocations(new RevocationLog(new Staging(scraps, 0, 1)), List.of()));
@@ -198,7 +199,12 @@ public final class OrdersAfterCut {
     if (lines.size() > MOST_LISTED) {
       others.add("There were %d more orders".formatted(lines.size() - MOST_LISTED));
     }
-    return new LaterOrders(List.copyOf(revocations), List.copyOf(blocked), others, answersEffects, List.copyOf(unread));
+    return new LaterOrders(
+        List.copyOf(revocations),
+        List.copyOf(blocked),
+        others,
+        answersEffects,
+        List.copyOf(unread));
   }
 
   private void listOrders(Repair repair, RepairStore repairs) {

@@ -101,7 +101,9 @@ public final class LastRestore {
                 new LaterOrders(
                     List.of(),
                     lost.blocked(),
-                    group == Catalog.COORDINATOR ? LaterOrders.union(lost.unread(), lost.others()) : List.of(),
+                    group == Catalog.COORDINATOR
+                        ? LaterOrders.union(lost.unread(), lost.others())
+                        : List.of(),
                     lost.answersEffects() || (!isEven && group != Catalog.COORDINATOR))));
     if (group == Catalog.COORDINATOR) {
       TopologyStore.forget(staging);
@@ -197,7 +199,8 @@ public final class LastRestore {
             .filter(it -> !isOrderedAgain(it, current.of(it.principal()), planned))
             .toList();
     return new Reply.Restored(
-        new RestoreStatus(last.cutMicros(), last.restoredMicros(), last.held(), open, last.unread()),
+        new RestoreStatus(
+            last.cutMicros(), last.restoredMicros(), last.held(), open, last.unread()),
         new Page<>(List.of(), null));
   }
 

@@ -1,10 +1,11 @@
 package dev.unpick.core.loss;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
+
 import dev.unpick.model.view.RestoreStatus;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What operators had ordered after the time that is restored.
@@ -18,7 +19,8 @@ public record LaterOrders(
     List<RestoreStatus.LaterRevocation> revocations,
     List<String> blocked,
     List<String> others,
-    boolean answersEffects, @Nullable List<String> unread) {
+    boolean answersEffects,
+    @Nullable List<String> unread) {
   public static final LaterOrders NONE = new LaterOrders(List.of(), List.of(), List.of(), false);
 
   public LaterOrders(
@@ -48,7 +50,8 @@ public record LaterOrders(
         union(revocations, more.revocations),
         union(blocked, more.blocked),
         union(others, more.others),
-        answersEffects || more.answersEffects, union(unread(), more.unread()));
+        answersEffects || more.answersEffects,
+        union(unread(), more.unread()));
   }
 
   static <T> List<T> union(List<T> first, List<T> second) {
