@@ -72,18 +72,25 @@ async function exchange(target, options) {
 /** Requests share one, since a provider may end the session if a renewal is used twice. */
 let renewing = null;
 
-/** Whether the session has a newer token than one that was refused. */
+/** Returns the problem, if it is one that may pass. */
+async function renew(secret, refused) {
+  const answer = await exchange("sign-on/finish", { method: "POST", body: JSON.stringify({ secret }) });
+  // The person may have signed out meanwhile. An answer with no token still has the next secret.
+  if (answer?.ok && session.token === refused) session.signIn(answer.body.token ?? refused, answer.body.renewal);
+  const problem = answer?.ok ? answer.body.refusal : (answer?.body ?? { retryable: true });
+  return problem?.retryable ? problem : null;
+}
+
+/** Whether the session has a newer token than one that was refused. Throws if it may yet get one. */
 async function renewed(refused) {
   const secret = sessionStorage.getItem(RENEWAL);
   if (secret && session.token === refused) {
-    renewing ??= exchange("sign-on/finish", { method: "POST", body: JSON.stringify({ secret }) })
-      .then((answer) => {
-        // The person may have signed out meanwhile.
-        if (answer?.ok && session.token === refused)
-          session.signIn(answer.body.token, answer.body.renewal);
-      })
-      .finally(() => (renewing = null));
-    await renewing;
+    renewing ??= renew(secret, refused).finally(() => (renewing = null));
+    const problem = await renewing;
+    if (problem) {
+      const message = `Your sign-on cannot be renewed just now. ${problem.detail ?? ""}`;
+      throw Object.assign(new Error(message), { status: 503 });
+    }
   }
   return session.token && session.token !== refused;
 }

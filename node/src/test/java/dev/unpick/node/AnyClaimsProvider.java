@@ -17,6 +17,7 @@ import dev.unpick.model.Json;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,15 +52,16 @@ final class AnyClaimsProvider {
     serve(
         "/token",
         () ->
-            Map.of(
-                "access_token",
-                "a",
-                "token_type",
-                "Bearer",
-                "id_token",
-                idToken,
-                "refresh_token",
-                "r" + issued.incrementAndGet()));
+            withoutEmpty(
+                Map.of(
+                    "access_token",
+                    "a",
+                    "token_type",
+                    "Bearer",
+                    "id_token",
+                    idToken,
+                    "refresh_token",
+                    "r" + issued.incrementAndGet())));
     serve(
         "/.well-known/openid-configuration",
         () ->
@@ -91,6 +93,12 @@ final class AnyClaimsProvider {
                 "interval",
                 1));
     server.start();
+  }
+
+  private static Map<String, String> withoutEmpty(Map<String, String> members) {
+    var kept = new HashMap<>(members);
+    kept.values().removeIf(String::isEmpty);
+    return kept;
   }
 
   void stop() {

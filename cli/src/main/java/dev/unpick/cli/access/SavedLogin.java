@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.unpick.client.DeviceSignOn;
 import dev.unpick.client.RefusedException;
+import dev.unpick.client.wire.ProblemDetails;
 import dev.unpick.client.wire.SignOn;
 import dev.unpick.model.Json;
 import dev.unpick.node.auth.KeyRing;
@@ -34,6 +35,8 @@ record SavedLogin(
 
   /** A command keeps its token to its end, so it does not begin with one that has less. */
   private static final Duration LEAST_LIFE = Duration.ofMinutes(10);
+
+  private static final int RENEWAL_TRIES = 3;
 
   static SavedLogin of(List<URI> urls, @Nullable String authority, SignOn.Finished finished) {
     return new SavedLogin(
@@ -73,16 +76,19 @@ record SavedLogin(
   }
 
   String unexpiredToken() throws IOException {
-    String why = "";
+    String why = ". Run unpick login";
     if (renewal != null && endsWithin(LEAST_LIFE)) {
       try {
         return renewed().token;
       } catch (RefusedException e) {
-        why = ", and was not renewed. " + e.getMessage();
+        why =
+            ", and was not renewed. "
+                + e.getMessage()
+                + (e.problem().retryable() ? ". Try again" : why);
       }
     }
     if (endsWithin(Duration.ZERO)) {
-      throw new CommandFailure("Your sign-on ended at " + expires + why + ". Run unpick login");
+      throw new CommandFailure("Your sign-on ended at " + expires + why);
     }
     return token;
   }
@@ -98,13 +104,28 @@ record SavedLogin(
           var _ = turn.lock();
           var signOn = new DeviceSignOn(urls, trusted())) {
         SavedLogin latest = find().filter(it -> it.urls.equals(urls)).orElse(this);
-        if (latest.equals(this)) {
-          latest = of(urls, authority, signOn.renew(requireNonNull(renewal)));
-          latest.save();
-        }
-        return latest;
+        return latest.token.equals(token) ? latest.renewedAt(signOn, RENEWAL_TRIES) : latest;
       }
     }
+  }
+
+  /** Each new secret is saved at once, since the provider may have spent the one before. */
+  private SavedLogin renewedAt(DeviceSignOn signOn, int tries) throws IOException {
+    SignOn.Finished answer = signOn.renew(requireNonNull(renewal));
+    ProblemDetails problem = answer.refusal();
+    SavedLogin next =
+        problem == null
+            ? of(urls, authority, answer)
+            : new SavedLogin(urls, authority, token, expires, answer.renewal());
+    next.save();
+    if (problem == null) {
+      return next;
+    }
+    var refusal = new RefusedException(problem.toRefusal());
+    if (tries == 1 || !refusal.problem().retryable()) {
+      throw refusal;
+    }
+    return next.renewedAt(signOn, tries - 1);
   }
 
   @Nullable Path trusted() {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.unpick.client.wire.ProblemDetails;
+import dev.unpick.client.wire.SignOn;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -20,12 +21,14 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Against a node that renews the secret "open", and no other. */
+/** Against a node that renews the secret "open". It takes "busy2" and fails twice. */
 @SuppressWarnings("NullAway.Init")
 class SavedLoginTest {
   private final List<String> asked = new CopyOnWriteArrayList<>();
@@ -63,6 +66,14 @@ class SavedLoginTest {
         .hasMessageContainingAll("The account is closed", "unpick login");
   }
 
+  @Test
+  void theNewSecretOfAFailedRenewalIsKept_andNoneIsSentTwice() throws IOException {
+    assertThatThrownBy(saved(-5, "busy4")::unexpiredToken).hasMessageContaining("Try again");
+
+    assertThat(SavedLogin.find().orElseThrow().unexpiredToken()).isEqualTo("new");
+    assertThat(asked).hasSize(5).doesNotHaveDuplicates();
+  }
+
   private SavedLogin saved(int seconds, String renewal) throws IOException {
     var url = URI.create("http://127.0.0.1:" + node.getAddress().getPort() + "/");
     String expires = Instant.now().plusSeconds(seconds).toString();
@@ -74,6 +85,16 @@ class SavedLoginTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       asked.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+      Matcher busy = Pattern.compile("busy(\\d)").matcher(asked.getLast());
+      if (busy.find()) {
+        int left = Integer.parseInt(busy.group(1)) - 1;
+        var why = ProblemDetails.of(Reply.refuse(Problem.UNAVAILABLE, "UserInfo is down"));
+        var failed =
+            new SignOn.Finished(null, null, false, left == 0 ? "open" : "busy" + left, why);
+        exchange.sendResponseHeaders(200, 0);
+        exchange.getResponseBody().write(Json.write(failed).getBytes(UTF_8));
+        return;
+      }
       boolean isOpen = asked.getLast().contains("open");
       var holder =
           Map.of(

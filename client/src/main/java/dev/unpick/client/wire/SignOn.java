@@ -36,14 +36,17 @@ public final class SignOn {
   public record Finish(String secret, @Nullable String code, @Nullable String redirectUri) {}
 
   /**
-   * Has no token while the person has yet to sign on.
+   * Has no token while the person has yet to sign on, or if it has a refusal.
    *
    * @param slowDown whether to wait five seconds longer between tries
    * @param renewal if the provider allows it, a secret with which to finish again for a new token
+   * @param refusal why a renewal gives no token although the provider has taken it. The old secret
+   *     may be spent then, so keep the new one
    */
   public record Finished(
       @Nullable String token,
       Grants.@Nullable Holder holder,
       boolean slowDown,
-      @Nullable String renewal) {}
+      @Nullable String renewal,
+      @Nullable ProblemDetails refusal) {}
 }

@@ -164,6 +164,11 @@ public record ClusterTopology(
     return answers().filter(it -> it.key() == key).findFirst();
   }
 
+  /** How many of the stored answers are refusals. */
+  public long countRefusals() {
+    return answers().filter(Answered::refused).count();
+  }
+
   public ClusterTopology withAnswer(long key, boolean refused, long nowMillis) {
     long before = stamp().orderedMillis();
     var answer = new Answered(key, refused, refused ? before : Math.max(before + 1, nowMillis));

@@ -73,11 +73,9 @@ final class AuditRoutes {
   }
 
   /** It does not wait for the coordinator, which this person may have come to bring back. */
-  void noteSignOn(Identity person, String issuer) {
+  void noteSignOn(Identity person, String reason) {
     if (person.may(Permission.INSPECT)) {
-      var author =
-          new Control.Author(
-              person.principal(), "Signed on at " + issuer, UUID.randomUUID().toString());
+      var author = new Control.Author(person.principal(), reason, UUID.randomUUID().toString());
       String detail =
           "%s as %s, until %s".formatted(person.principal(), person.role(), person.expires());
       unrecorded.add(new AuditCommand.Note(author, "sign-on", detail), groups.clock().instant());
@@ -89,7 +87,7 @@ final class AuditRoutes {
   }
 
   /** Returns whether the coordinator answered. Every replica knows who is revoked, too. */
-  private boolean requireUnrevoked(Exchange exchange) {
+  boolean requireUnrevoked(Exchange exchange) {
     var question = new Command.Vouch(exchange.identity().caller());
     if (vouches(ask(Catalog.COORDINATOR, new AuditCommand.Admit(question.caller())).join())) {
       return true;

@@ -110,6 +110,8 @@ final class NodeRoutes {
     new KeyedOrder(agent.local(), exchange.author(reason), verb + " " + subject)
         .carryOut(
             latest -> {
+              // First, since a refusal may tell about the nodes.
+              var _ = audit.requireUnrevoked(exchange);
               // An order that would be refused is not in the audit trail.
               var _ = edit.apply(latest);
               audit.admit(exchange, reason, verb, subject);

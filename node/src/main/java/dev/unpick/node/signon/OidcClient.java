@@ -3,6 +3,7 @@ package dev.unpick.node.signon;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.nimbusds.oauth2.sdk.AccessTokenResponse;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
@@ -32,10 +33,8 @@ import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.oauth2.sdk.token.RefreshToken;
 import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
-import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.UserInfoRequest;
 import com.nimbusds.openid.connect.sdk.UserInfoResponse;
-import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.SignOn;
 import dev.unpick.model.Json;
@@ -46,9 +45,14 @@ import dev.unpick.node.auth.Identity;
 import dev.unpick.node.config.OidcConfig;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,13 +63,27 @@ public final class OidcClient implements AutoCloseable {
   /** What the provider says of a sign-on. */
   public sealed interface Progress {}
 
+  /**
+   * @param signer the thumbprint of the ID token's key, or nothing if there was no such token
+   */
   public record SignedOn(
       Identity claimed, String subject, String signer, @Nullable String refreshToken)
       implements Progress {}
 
+  /**
+   * The provider has taken a refresh token, which may now be spent.
+   *
+   * @param refreshToken the one to use next
+   * @param person may ask the provider again, and may refuse
+   */
+  public record Refreshed(String refreshToken, Supplier<SignedOn> person) {}
+
   public record Pending(boolean slowDown) implements Progress {}
 
   private static final int TOO_MANY_REQUESTS = 429;
+
+  /** Of a renewal for which the provider gives neither an ID token nor {@code expires_in}. */
+  private static final Duration DEFAULT_LIFE = Duration.ofMinutes(15);
 
   private final OidcProvider provider;
   private final OidcTokens tokens;
@@ -169,7 +187,7 @@ public final class OidcClient implements AutoCloseable {
     if (isPoll) {
       request.customParameter("code_verifier", finish.secret().split(" ", 2)[0]);
     }
-    TokenResponse response = send(request.build(), OIDCTokenResponseParser::parse);
+    TokenResponse response = send(request.build(), TokenResponse::parse);
     if (isPoll && !response.indicatesSuccess()) {
       ErrorObject error = response.toErrorResponse().getErrorObject();
       boolean slowDown =
@@ -179,14 +197,19 @@ public final class OidcClient implements AutoCloseable {
         return new Pending(slowDown);
       }
     }
-    return signedOn(response, null);
+    AccessTokenResponse given = successOf(response);
+    return signedOn(given, offered(idTokenOf(given), "ID tokens"));
   }
 
-  /** What the provider says of an account now. */
-  public SignedOn refresh(String refreshToken) {
-    TokenRequest request =
-        requestFor(new RefreshTokenGrant(new RefreshToken(refreshToken))).build();
-    return signedOn(send(request, OIDCTokenResponseParser::parse), refreshToken);
+  /** Asks the provider about an account again. */
+  public Refreshed refresh(String used) {
+    TokenRequest request = requestFor(new RefreshTokenGrant(new RefreshToken(used))).build();
+    AccessTokenResponse given = successOf(send(request, TokenResponse::parse));
+    String idToken = idTokenOf(given);
+    // A refresh token that has been used goes on working unless the provider gives another.
+    return new Refreshed(
+        requireNonNullElse(refreshTokenOf(given), used),
+        () -> idToken == null ? toldOf(given) : signedOn(given, idToken));
   }
 
   private TokenRequest.Builder requestFor(AuthorizationGrant grant) {
@@ -196,26 +219,46 @@ public final class OidcClient implements AutoCloseable {
         : new TokenRequest.Builder(endpoint, secret, grant);
   }
 
-  /** A refresh token that has been used goes on working unless the provider gives another. */
-  private SignedOn signedOn(TokenResponse response, @Nullable String used) {
+  private AccessTokenResponse successOf(TokenResponse response) {
     if (!response.indicatesSuccess()) {
       throw refusal(response.toErrorResponse().getErrorObject());
     }
-    OIDCTokens given = response.toSuccessResponse().getTokens().toOIDCTokens();
+    return response.toSuccessResponse();
+  }
+
+  private static @Nullable String idTokenOf(AccessTokenResponse given) {
+    return Objects.toString(given.getCustomParameters().get("id_token"), null);
+  }
+
+  private static @Nullable String refreshTokenOf(AccessTokenResponse given) {
+    RefreshToken token = given.getTokens().getRefreshToken();
+    return token == null ? null : token.getValue();
+  }
+
+  private SignedOn signedOn(AccessTokenResponse given, String idToken) {
+    return tokens.signOn(idToken, refreshTokenOf(given), () -> userInfo(given));
+  }
+
+  /** OpenID Connect Core 12.2 lets a provider answer a refresh with no ID token. */
+  private SignedOn toldOf(AccessTokenResponse given) {
+    long seconds = given.getTokens().getAccessToken().getLifetime();
+    Duration life = seconds > 0 ? Duration.ofSeconds(seconds) : DEFAULT_LIFE;
     return tokens.signOn(
-        offered(given.getIDTokenString(), "ID tokens"),
-        given.getRefreshToken() == null ? used : given.getRefreshToken().getValue(),
-        () -> userInfo(given));
+        offered(userInfo(given).orElse(null), "an ID token or UserInfo with a renewal"),
+        Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS),
+        refreshTokenOf(given));
   }
 
   /** Where a provider that issues an access token may keep all claims but the subject. */
-  private Optional<ObjectNode> userInfo(OIDCTokens given) {
+  private Optional<ObjectNode> userInfo(AccessTokenResponse given) {
     URI endpoint = provider.metadata().getUserInfoEndpointURI();
     if (endpoint == null) {
       return Optional.empty();
     }
     UserInfoResponse response =
-        send(new UserInfoRequest(endpoint, given.getAccessToken()), UserInfoResponse::parse);
+        send(
+            new UserInfoRequest(endpoint, given.getTokens().getAccessToken()),
+            UserInfoResponse::parse);
     if (!response.indicatesSuccess()) {
       throw refusal(response.toErrorResponse().getErrorObject());
     }

@@ -148,6 +148,21 @@ final class OidcTokens implements ExternalTokens {
         refreshToken);
   }
 
+  /** For the claims that the provider's UserInfo has just given this node. */
+  OidcClient.SignedOn signOn(ObjectNode userInfo, Instant expires, @Nullable String refreshToken) {
+    if (mapping.needsMoreThan(userInfo)) {
+      throw new RefusedException(
+          Problem.FORBIDDEN,
+          "The provider's renewal has no ID token, and its UserInfo lacks a group or a claim that"
+              + " the cluster file names");
+    }
+    return new OidcClient.SignedOn(
+        mapping.identify(userInfo, expires),
+        Identity.nameFor(userInfo.path("sub").asText()),
+        "",
+        refreshToken);
+  }
+
   private Opened open(String token) {
     try {
       SignedJWT signed = SignedJWT.parse(token);

@@ -22,6 +22,9 @@ public final class KeyedOrder {
     UnaryOperator<ClusterTopology> prepare(ClusterTopology latest) throws IOException;
   }
 
+  /** Past so many stored refusals, a revoked operator's would only push out others' answers. */
+  private static final int MOST_FOR_THE_REVOKED = 100;
+
   private final LocalTopology topology;
   private final long key;
 
@@ -44,7 +47,7 @@ public final class KeyedOrder {
       try {
         answer(order.prepare(latest), false);
       } catch (RefusedException | IllegalArgumentException e) {
-        if (e instanceof RefusedException refused && refused.problem().retryable()) {
+        if (e instanceof RefusedException refused && !isWorthStoring(refused.problem(), latest)) {
           throw e;
         }
         refusal = e;
@@ -54,6 +57,12 @@ public final class KeyedOrder {
     if (topology.current().answerTo(key).orElseThrow().refused()) {
       throw refusal;
     }
+  }
+
+  private static boolean isWorthStoring(Problem problem, ClusterTopology latest) {
+    return problem == Problem.REVOKED
+        ? latest.countRefusals() < MOST_FOR_THE_REVOKED
+        : !problem.retryable();
   }
 
   private void answer(UnaryOperator<ClusterTopology> edit, boolean refused) {
