@@ -9,6 +9,7 @@ import dev.unpick.model.view.Erasure;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +69,7 @@ class ErasureWithRulesTest extends WithRules {
         shop.unpick
             .startErasing(List.of("shop.orders", "shop.lines:ord", "shop.bills"), "ann")
             .id();
+    shop.unpick.advance(Duration.ofSeconds(3));
     orderAndBill("ann", "jam");
     shop.restartAdapter();
     shop.settle();

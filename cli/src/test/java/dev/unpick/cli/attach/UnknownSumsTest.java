@@ -103,7 +103,7 @@ final class UnknownSumsTest extends WithRules {
     shop.as("bot", BAD_LINE);
     Sql migration = shop.connect("test");
     migration.script("begin; lock table lines");
-    shop.as("clerk", "update orders set total = 400");
+    shop.as("clerk", "set lock_timeout = '20s'", "update orders set total = 400");
     migration.script("rollback");
     shop.revoke("bot");
     assertAskedWithNoResult("400");
