@@ -22,7 +22,7 @@ Installing first and leaving the event triggers for later was rejected: a migrat
 
 `SET LOCAL` outside a transaction only warns, so the write went to the pool's own role. `--require-name` refuses it. It is not the default, since installed pools have unnamed jobs.
 The wrappers take the name from the running task's context, and use `SET LOCAL`, which is safe behind a pooler. `set_config` would take a snapshot, after which the caller could not choose an isolation level.
-A name ends with its transaction, so psycopg's `commit()` inside the block was an error. It [now names the session](pool-wrappers.md) where it can.
+A name ends with its transaction, so psycopg's `commit()` inside the block is an error.
 
 ## Copies
 

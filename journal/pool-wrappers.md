@@ -1,4 +1,4 @@
-# Naming without changing
+# The pools' wrappers
 
 ## The problem
 
@@ -8,13 +8,14 @@ A pool's wrapper should change the caller's name and nothing else. An outside ch
 
 | Option | Why, or why not |
 |---|---|
-| Keep the transaction, and raise if it has failed | No silent loss, but a program with autocommit or `commit()` still saves other rows. It is kept for poolers |
-| Wrap each statement in a transaction | That swallows a program's own `BEGIN`, and fails `VACUUM` |
-| Send the name in one pipeline with each statement | A pipeline takes no `COPY`, and no text of several statements |
-| **Name the session while it is lent** | Chosen. Behind a pooler that would reach other callers, so it is done only if the server's process id is the one that the client was given |
+| **Keep the one transaction, and raise if it cannot commit** | Chosen. A block saves all of its writes, or raises and saves none |
+| Name the session while it is lent, and add no transaction | [Built](patches/psycopg-names-the-session.patch), and taken back. See below |
+| Wrap each statement in a transaction | That swallows a program's own `BEGIN`, and has the same fault |
+| A savepoint around each statement, on a pool with autocommit | A block could go on after an error, at three round trips and a subtransaction for each statement |
 
-A block of one statement takes five round trips and not four, or three with autocommit. A connection whose name cannot be taken off is closed.
-A program that had autocommit, and relied on the wrapper's transaction, must now open its own.
+Naming the session made a program save just the rows that it saves without the wrapper, in all eight cases that were tried. But 0.7.0's manual promises one transaction, and an outside check, by a model, showed two programs that rely on it:
+one on a pool with autocommit, and one with a helper that opens `connection.transaction()`. Each failed half way, and now left half of its writes, in silence. No wrapper can do both, since the same block must save its first write under one promise and not under the other.
+The one transaction stays, because wherever it differs from the plain pool the caller gets an exception. It is also the only way behind a pooler.
 
 ## node-postgres
 

@@ -6,6 +6,6 @@
 
 **Cause.** Node.js runs a socket's events in the context that opened it.
 
-**Fix.** Each callback runs for the caller who gave it, and all other events of a connection for nobody. See [naming without changing](../pool-wrappers.md).
+**Fix.** Each callback runs for the caller who gave it, and all other events of a connection for nobody. See [the pools' wrappers](../pool-wrappers.md).
 
 **Test.** `PoolWrappersTest`, with `shop.js`.

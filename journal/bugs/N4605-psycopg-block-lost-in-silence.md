@@ -6,6 +6,6 @@
 
 **Cause.** The wrapper added a transaction, and PostgreSQL answers the commit of a failed one with a rollback.
 
-**Fix.** It adds none. Behind a pooler it must, and a failed one then raises. See [naming without changing](../pool-wrappers.md).
+**Fix.** The block's end raises if its transaction has failed, or has ended early. A first fix added no transaction, and broke programs that relied on it. See [the pools' wrappers](../pool-wrappers.md).
 
-**Test.** `PoolWrappersTest`, with `shop.py`. Its block that sets an isolation level on a pool with autocommit now opens its own transaction, as it would have to without the wrapper. That `commit()` is an error is now tested behind a pooler.
+**Test.** `PoolWrappersTest`, with `shop.py`.

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one table, and of its partitions, that have some keys in one column. */
@@ -65,7 +64,8 @@ final class Place {
         asked,
         parts[0]);
     Column target = found.isEmpty() ? new Column(0, "", null) : found.getFirst();
-    var columns = new Columns(sql, all, target.rel, Stream.ofNullable(target.name).toList());
+    var columns =
+        new Columns(sql, all, target.rel, target.name == null ? List.of() : List.of(target.name));
     if (columns.layouts().isEmpty()) {
       throw new Refused("The database records no table " + parts[0]);
     }

@@ -91,15 +91,19 @@ begin
   if queries is not null then
     -- The query names the witness's own table, so that a change of its types has it planned anew.
     execute format($$create or replace function unpick.witness_%s() returns trigger language plpgsql security definer
-      set search_path = pg_catalog, pg_temp set row_security = off set lock_timeout = '50ms' %s as %L$$,
+      set search_path = pg_catalog, pg_temp set row_security = off %s as %L$$,
       md5(own.name), case when not plain then $pinned$ ${PINNED} $pinned$ end, format($$
       declare
         tables regclass[] := array[tg_relid];
         shown text[] := array['null'];
+        patience text := current_setting('lock_timeout');
+        setting text;
       begin
         if current_setting('transaction_isolation') <> 'serializable' then
           begin
+            setting := set_config('lock_timeout', '50ms', true);
             select array[%s], array[%s] into tables, shown from only %s o where o.ctid = new.ctid;
+            setting := set_config('lock_timeout', patience, true);
           exception when others then
           end;
         end if;

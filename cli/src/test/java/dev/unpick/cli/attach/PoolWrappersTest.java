@@ -25,11 +25,7 @@ class PoolWrappersTest extends OnPostgres {
     String url = server.newDatabase();
     shop =
         new Shop(
-            url,
-            """
-            create table notes (id int generated always as identity primary key, who text);
-            create table tags (id int primary key, who text)
-            """);
+            url, "create table notes (id int generated always as identity primary key, who text)");
     install("shop", "--db", url, "--require-name");
 
     Path output = folder.resolve("output");

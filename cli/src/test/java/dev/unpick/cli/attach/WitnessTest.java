@@ -122,4 +122,19 @@ final class WitnessTest extends WithRules {
     shop.revoke("bot");
     assertThat(total("ann")).isEqualTo("200");
   }
+
+  /** The trigger stands in for a lock that upkeep holds on the inbox. */
+  @Test
+  void aWitnessWaitsForTheInboxAsLongAsItsWriterWould() throws Exception {
+    openWithKeys("int", "int");
+    shop.admin.script(
+        """
+        create function patience() returns trigger language plpgsql as $$ begin
+          new.label := current_setting('lock_timeout'); return new; end $$;
+        create trigger patience before insert on unpick.inbox for each row execute function patience()
+        """);
+    shop.as("clerk", "set lock_timeout = '20s'", "update orders set note = 'seen'");
+    assertThat(shop.admin.texts("select label from unpick.inbox where statement = 'saw'"))
+        .containsExactly("20s");
+  }
 }
