@@ -49,6 +49,22 @@ Both could be rebuilt from the merged log, as two more cases. Instead the stop i
 
 A repair that waits for its turn here, and has published in the lost time, cannot be dropped either. Once it is applying, a stop takes it back like any other.
 
+## Plans that were applied in the lost time
+
+Verdicts are in no log that partitions copy. So a kept plan of amendments could be half published and still be discarded (N4110). If it was known to have ended, it was published again, behind later orders (N4104).
+
+| Option | |
+|---|---|
+| Ask each partition under which numbers it has published | It needs no memory, but cannot tell a plan from a namesake in a replaced leader's log. That would publish a plan that nobody had applied |
+| Never publish a plan again | The service that was out would lack its part for good (N4105) |
+| Write the verdicts ahead | A plan can have a million |
+| **Write ahead only that the repair has begun to publish** | Chosen |
+
+The mark is the log's entry for a repair's patches, with none in it. So the format and the merge are as they were, and it has the repair's time of creation. A kept plan with a mark is published again whole.
+A verdict that an action's log already has keeps its place there. The warning that a plan "may have published some of its decisions" is deleted.
+
+Every leader keeps the log in memory, which is about 200 bytes for each mark, by estimate. So a decision about one action, which is never a plan and can be given thousands of times, gets none.
+
 ## What it costs
 
 After a resume, repairs and orders wait until every partition has been up once. So does a partition that was resumed with the coordinator, since it cannot be told who is revoked. Before, only the redo waited so.
@@ -57,4 +73,6 @@ Every repair that was approved at the resume needs another approval for its outs
 ## What is left
 
 - A loss that nobody announces, as from a disk's snapshot with no backup, opens the roll call only at the first report that shows it. `LostOrders` keeps its cases for the orders before that, and their tests now lose the log so.
+- A repair of verdicts whose whole record is lost, and which had published only a part, cannot be finished. It is shown as `done` with the order `lost`, or as `discarded` if it was one decision. The question says to give it again.
+- A kept plan that was applied and then taken back in the lost time is shown as `done`, with the values of the take-back.
 - While the only partition that knows of a revocation is away, that operator can still read from the coordinator, and give orders about replicas.

@@ -354,6 +354,10 @@ final class Orders {
     }
     ActionId action = moves.nameOf(order.verdict.action());
     var all = new ArrayList<>(given.get(action).orElse(List.of()));
+    // A later loss raises the same question about the same run, and its answer still holds.
+    if (order.is(Choice.ASK) && all.stream().anyMatch(it -> it.verdict.equals(order.verdict))) {
+      return;
+    }
     for (Order earlier : all) {
       if ((earlier.revoked || (isTakenBack(earlier) && !isOfEarlierRelease.test(order.repair)))
           && earlier.answers()

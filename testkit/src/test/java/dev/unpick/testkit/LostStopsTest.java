@@ -204,7 +204,7 @@ final class LostStopsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aPersonIsToldOfDecisionsThatMayBePartlyPublished(boolean discarded) {
+  void aPlanOfDecisionsThatWasPartlyPublishedIsDone_andAPersonIsTold(boolean discarded) {
     RepairView plan = planCancelling();
     Group.Point point = shop.coordinator.point();
     apply(plan);
@@ -220,6 +220,7 @@ final class LostStopsTest {
     assertThat(unpick.show(plan).questions())
         .extracting(Question::kind)
         .containsExactly(Question.Kind.HISTORY_LOST);
+    assertThat(unpick.show(plan).state()).isEqualTo(RepairView.State.DONE);
     assertBothHold("1b");
   }
 

@@ -35,6 +35,13 @@ public record VerdictLog(List<Entry> entries) {
       return repair + "." + order;
     }
 
+    private boolean isRepeatOf(Entry old) {
+      return order != WHOLE
+          && repair == old.repair
+          && order == old.order
+          && verdict.equals(old.verdict);
+    }
+
     private boolean isNamedBy(Entry recall) {
       return repair == recall.repair && (order == recall.order || order == WHOLE);
     }
@@ -74,6 +81,9 @@ public record VerdictLog(List<Entry> entries) {
       switch (next.verdict.choice()) {
         case RETRY, OVERRULE -> {}
         case KEEP, UNDO, REPLACE, EDIT -> {
+          if (entries.stream().anyMatch(next::isRepeatOf)) {
+            continue; // A resumed coordinator publishes a repair again. The verdict has its place.
+          }
           for (Entry old : List.copyOf(all)) {
             if ((old.revoked || old.takenBack) && old.verdict.answers() && next.verdict.answers()) {
               var overruling = new Verdict(next.verdict.action(), Choice.OVERRULE, old.name(), 0);

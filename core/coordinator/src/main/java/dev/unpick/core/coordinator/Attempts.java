@@ -122,10 +122,23 @@ final class Attempts {
       }
     }
     var patching = new RevocationLog.Patching(repair.id, repair.createdMicros, repair.patches());
-    boolean patches = !patching.rulings().isEmpty() && !revocations.patchings().contains(patching);
-    revocations.append(changed, patches ? List.of(patching) : List.of());
-    if (!changed.isEmpty() || patches) {
+    boolean isListed =
+        (!patching.rulings().isEmpty() || needsAMark(repair))
+            && !revocations.patchings().contains(patching);
+    revocations.append(changed, isListed ? List.of(patching) : List.of());
+    if (!changed.isEmpty() || isListed) {
       repair.pendingVersion = revocations.version();
     }
+  }
+
+  /**
+   * Verdicts are too large for the log, so it only says that their repair has begun to publish.
+   * Every leader keeps that in memory. So a lone decision, which is never a plan, goes without.
+   */
+  private static boolean needsAMark(Repair repair) {
+    boolean isLoneDecision =
+        repair.verdicts() == 1
+            && repair.orders.stream().noneMatch(it -> it.command().equals("apply"));
+    return repair.kind == Repair.Kind.ORDERED && repair.rulesOnActions() && !isLoneDecision;
   }
 }

@@ -352,7 +352,8 @@ public final class Coordinator implements Machine {
     news = false;
     RollCall.Findings findings = rollCall.close();
     if (findings != null) {
-      new AfterRollCall(repairStore, redos, earlyBlocks, orders).run(findings, now);
+      new AfterRollCall(repairStore, redos, reportValidator, earlyBlocks, orders)
+          .run(findings, now);
       endorsements.dropRevoked();
       // What a report sets off has waited, and an unchanged one would not be sent again.
       reports.partitions().forEach(partition -> post.send(partition, new Frame.Ping()));

@@ -99,11 +99,6 @@ final class LostOrders {
     boolean wasPublishing = report.drafts().stream().anyMatch(Report.Progress::applying);
     boolean published =
         wasPublishing || theirs.lastDone() > repairStore.coordinatorState().lastDone;
-    if (wasPublishing) {
-      theirs.openRepairs().stream()
-          .filter(id -> id <= common.lastRepair())
-          .forEach(id -> warnOfDecisions(repairStore.findOrThrow(id)));
-    }
     report.withheld().forEach(id -> keepWithheld(id, common));
     letGo.addAll(
         repairStore.active(
@@ -173,16 +168,6 @@ final class LostOrders {
     }
   }
 
-  /** Verdicts are not written ahead, so nothing says which open repair had its turn there. */
-  private void warnOfDecisions(Repair repair) {
-    if (repair.verdicts() > 0 && Set.of(Phase.PLAN, Phase.DISCARDED).contains(repair.phase())) {
-      String note =
-          "Repair %d may have published some of its decisions or amendments in the lost time. See `repair effects %1$d`, and give them again or amend those actions"
-              .formatted(repair.id);
-      repairStore.questions().add(LossQuestions.of(repair.id), null, note, now);
-    }
-  }
-
   private void endIfOnlyDiscardedHere(long id, LeaderTerms.Issued common) {
     Directive.Standing theirs = footing.standing();
     if (id <= Math.min(common.lastRepair(), footing.obeyed().mark())
@@ -198,7 +183,7 @@ final class LostOrders {
   /** The revocation log has what it did. One that is approved here is published again. */
   private void countAsEnded(Repair repair) {
     note(repair);
-    if (repair.phase() == Phase.PLAN && repair.verdicts() > 0) {
+    if (repair.phase() == Phase.PLAN && repair.rulesOnActions()) {
       repair.approved.allowNoMore();
       repairStore.approve(repair); // The log has no verdicts, and a partition may lack them.
     }

@@ -322,6 +322,11 @@ final class Repair {
     return rulingsOf(Ruling.Amend.class).stream().mapToInt(Ruling.Amend::actions).sum();
   }
 
+  /** Whether it gives verdicts, or takes back or reviews earlier ones. */
+  boolean rulesOnActions() {
+    return verdicts() > 0 || !rulingsOf(Ruling.Recall.class).isEmpty();
+  }
+
   /** How many decisions and amendments it has. */
   long verdicts() {
     return rulings.stream().mapToLong(Ruling::verdicts).sum();

@@ -108,6 +108,7 @@ final class ReportValidator {
     if (lineage > repairStore.coordinatorState().lineage) {
       repairStore.amend().lineage = lineage;
       rollCall.openFor(lineage);
+      rollCall.open().followsAResume = true;
       repairStore.amend().losses++;
     }
   }

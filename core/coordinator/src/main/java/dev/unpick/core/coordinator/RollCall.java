@@ -40,6 +40,8 @@ final class RollCall {
 
     /** Whether the redo finishes work that is not on record. */
     boolean unrecorded;
+
+    boolean followsAResume;
   }
 
   /**

@@ -101,7 +101,9 @@ final class RulingSender {
             : new Directive.Redo(
                 repair.redo.fromEpoch(),
                 withRedone().map(each -> new Directive.Redone(each.id, unlogged(each))).toList(),
-                repairStore.revocations().patchings(),
+                repairStore.revocations().patchings().stream()
+                    .filter(it -> !it.rulings().isEmpty())
+                    .toList(),
                 source.id,
                 losses),
         relapsesIn(partition),

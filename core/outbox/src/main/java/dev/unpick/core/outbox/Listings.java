@@ -121,7 +121,8 @@ final class Listings {
       return false;
     }
     all.set(dropped, raise(change, Status.UNDONE));
-    if (Objects.equals(before, entry.held) && !entry.isUnderWay()) {
+    // After a loss, the receiver may have got that change from the lost history.
+    if (Objects.equals(before, entry.held) && !entry.isUnderWay() && !entry.doubts.isUnheard()) {
       all.set(dropped + 1, raise(all.get(dropped + 1), Status.UNDONE));
       if (dropped + 2 == all.size()) {
         entry.words.remark(

@@ -23,6 +23,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,21 @@ class StatementsTest {
     rig.repair(other, null);
 
     assertThat(sentTexts()).containsExactlyInAnyOrder("-9", "-3");
+  }
+
+  @Test
+  void aChangeBackIsNotUndoneWhileTheReceiverMayHoldWhatALostRepairSent() {
+    rig.resume();
+    rig.outbox.withhold(List.of(1L));
+    rig.repair(charge, FIVE);
+    rig.repair(charge, NINE);
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.outbox.views().counts(2).get(CHARGE.name())).doesNotContainKey(Status.UNDONE);
+
+    rig.outbox.withhold(List.of());
+    rig.state(CHARGE, holdings(Map.of(lostKey, FIVE), UNCHANGED));
+
+    assertThat(sentTexts()).containsExactly("-5");
   }
 
   @Test
