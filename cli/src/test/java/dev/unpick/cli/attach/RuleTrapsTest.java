@@ -3,13 +3,10 @@ package dev.unpick.cli.attach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.lab.attach.Billing;
 import dev.unpick.lab.attach.ShopSql;
-import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.attach.Sync;
 import dev.unpick.postgres.Sql;
 import dev.unpick.testkit.Group;
 import java.sql.SQLException;
@@ -73,9 +70,8 @@ class RuleTrapsTest extends WithRules {
   }
 
   @Test
-  void theSameValueLongAfterTheUndoStands_andIsAskedAbout() throws Exception {
+  void theSameValueInATransactionThatBeginsAfterTheUndoStands_andIsAskedAbout() throws Exception {
     shop.revoke("bot");
-    shop.requests = sync -> later(sync, Duration.ofMinutes(2));
     run(
         "web",
         "insert into orders values ('a'); insert into lines values ('a', 0, 'tea', 1, 300);"
@@ -123,16 +119,6 @@ class RuleTrapsTest extends WithRules {
 
     shop.order(new Control.Reinstate(shop.unpick.author(), "clerk", true));
     assertThat(listed("orders")).anyMatch(it -> it.contains("orders.total of a"));
-  }
-
-  private static Sync later(Sync sync, Duration by) {
-    var json = Json.MAPPER.<ObjectNode>valueToTree(sync);
-    json.withArray("entries")
-        .forEach(
-            it ->
-                ((ObjectNode) it)
-                    .put("beganMicros", it.path("beganMicros").asLong() + by.toNanos() / 1000));
-    return Json.read(json.toString(), Sync.class);
   }
 
   private List<Group.Point> backUp() throws SQLException {

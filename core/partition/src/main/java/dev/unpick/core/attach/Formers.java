@@ -7,6 +7,8 @@ import dev.unpick.model.attach.Sync;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What the rows that rules read held before their last undos. A transaction may have read that. */
@@ -14,8 +16,14 @@ final class Formers {
   private static final int MOST_KEPT = 4;
 
   /**
+   * The most that an undo is taken to need for its commit, if the adapter did not see that sooner.
+   */
+  private static final long COMMITTING_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+  /**
    * A row before one undo.
    *
+   * @param micros a transaction that began later cannot have read the row like this
    * @param cells those that the undo changed, or null if the row was absent
    */
   record Former(long number, long micros, @Nullable List<CellChange> cells) {}
@@ -45,7 +53,9 @@ final class Formers {
             ? before
             : before.stream().filter(cell -> !after.contains(cell)).toList();
     var all = new ArrayList<>(of(row));
-    all.add(new Former(undo.number(), undo.micros(), changed));
+    long visible = Objects.requireNonNullElse(undo.visibleMicros(), Long.MAX_VALUE);
+    all.add(
+        new Former(undo.number(), Math.min(visible, undo.micros() + COMMITTING_MICROS), changed));
     byRow.put(
         row,
         new Kept(

@@ -28,7 +28,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * database held at its end, or from what it can have read before an undo.
  */
 public final class RuleCheck {
-  /** An undo has the time of its last change, and others read the old values until it commits. */
-  private static final long COMMITTING_MICROS = TimeUnit.MINUTES.toMicros(1);
-
   /** A replay reads each source, and has to keep within the limits of an action. */
   private static final int MOST_CELLS_READ = 12_000;
 
@@ -210,7 +206,7 @@ public final class RuleCheck {
         if (Evaluation.of(rule, derivation, held.before(undo.getKey()))
             .filter(result -> rule.agrees(result.text(), derivation.written()))
             .isPresent()) {
-          if (began < undo.getValue() + COMMITTING_MICROS) {
+          if (began < undo.getValue()) {
             return true;
           }
           suspect(rule, derivation);
