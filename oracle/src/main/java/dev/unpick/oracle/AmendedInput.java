@@ -39,12 +39,19 @@ final class AmendedInput {
                         && is.valueStream().anyMatch(was.get(place)::equals));
   }
 
+  /** Another item may have taken the place of one that is amended. */
+  private static boolean anyItemDiffers(JsonNode changes, JsonNode is) {
+    return IntStream.range(0, is.size())
+        .filter(place -> changes.has(Integer.toString(place)))
+        .anyMatch(place -> !is.get(place).equals(changes.get("was").get(place)));
+  }
+
   static JsonNode changed(JsonNode old, JsonNode changes) {
     if (!changes.isObject() || !old.isContainerNode() || (old.isArray() && changes.isEmpty())) {
       return changes;
     }
     if (old.isArray() && changes.has("was")) {
-      if (mayHaveMoved(changes.get("was"), old)) {
+      if (mayHaveMoved(changes.get("was"), old) || anyItemDiffers(changes, old)) {
         // Only the model's own rule says where an item is that has also changed.
         JsonNode moved = following(changes, old);
         return moved == null ? Changes.merge(old, changes) : changed(old, moved);

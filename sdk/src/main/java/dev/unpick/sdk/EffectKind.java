@@ -60,9 +60,10 @@ public final class EffectKind<P extends Record> {
   }
 
   /**
-   * For a kind that is {@link #reversedBy reversed}: where only the payload was wrong, one request
+   * For a kind that is {@link #reversedBy reversed}: where only amounts were wrong, one request
    * makes up the difference, given what was sent and what is right. Amounts must add up, so that
-   * the opposite of a difference takes it back.
+   * the opposite of a difference takes it back. An effect is reversed in full if a member differs
+   * that the difference only passes on, such as a payee, or if its kind has a result handler.
    */
   public EffectKind<P> adjustedBy(BinaryOperator<P> sentToRight) {
     if (!(compensation instanceof Compensation.Reversal)) {

@@ -2,12 +2,17 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.OutsideEffect;
+import dev.unpick.model.view.Page;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,6 +35,22 @@ final class MovedEffectsTest extends TravelDesks {
     assertThat(questions()).isZero();
     assertThat(unpick.get(TICKET, "first")).isEqualTo("T1");
     assertThat(unpick.repairs()).as("the result stands, with no follow-up").hasSize(1);
+  }
+
+  @Test
+  void aBookingThatItsTakerWantsAfterAllHasMoved_andNobodyHasKeptIt() {
+    agent.call(ONCE, new Request("first", 10, "B", 3));
+    var clerks = ann.call(ONCE, new Request("first", 10, "B", 1)).action();
+    unpick.receivers().behave(BOOKING, _ -> Outcome.notSent("Busy", 0));
+    RepairView repair = unpick.revoke("agent");
+
+    unpick.decide(Ruling.Verdict.amend(clerks, "{\"seats\":3}"));
+    unpick.advance(Duration.ofMinutes(5));
+
+    var operator = unpick.cluster().inspector(Viewer.operator("olga"));
+    assertThat(Page.all(paging -> operator.outside(repair.id(), EffectFilter.ALL, paging)))
+        .map(OutsideEffect::status)
+        .containsOnly(Status.UNDONE);
   }
 
   @Test

@@ -197,8 +197,25 @@ public sealed interface Control extends Command {
    * @param plan null to begin one
    * @param more the plan cannot be applied until an order without this has followed
    */
-  record Amend(Author author, @Nullable Long plan, List<Ruling.Verdict> verdicts, boolean more)
+  record Amend(
+      Author author,
+      @Nullable Long plan,
+      List<Ruling.Verdict> verdicts,
+      boolean more,
+      @Nullable Sent sent)
       implements Control {
+    /**
+     * A node makes the verdicts from a client's order, and may refuse a try of one that is saved.
+     *
+     * @param digest of that order, which all its tries have in common
+     * @param refusal the answer, unless another try has had one
+     */
+    public record Sent(long digest, Reply.@Nullable Refused refusal) {}
+
+    public Amend(Author author, @Nullable Long plan, List<Ruling.Verdict> verdicts, boolean more) {
+      this(author, plan, verdicts, more, null);
+    }
+
     /** What a retry has in common with it. */
     public Amend asGiven() {
       return new Amend(
@@ -208,7 +225,7 @@ public sealed interface Control extends Command {
               .map(
                   it ->
                       new Ruling.Verdict(
-                          it.action(), it.choice(), Changes.withoutLists(it.input()), it.seen()))
+                          it.action(), it.choice(), Changes.withoutLists(it.input()), 1))
               .toList(),
           more);
     }

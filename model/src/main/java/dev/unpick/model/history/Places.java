@@ -3,8 +3,12 @@ package dev.unpick.model.history;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds an item again in a list that may have changed. Items have no identity but their values. */
 final class Places {
@@ -20,14 +24,54 @@ final class Places {
   static int find(ArrayNode was, int place, ArrayNode now, JsonNode change) {
     JsonNode item = was.get(place);
     if (was.size() == now.size()
+        && isSameItem(item, now.get(place), change)
         && !mayHaveMoved(was, place, now)
         && !mayHaveMoved(now, place, was)) {
       return place;
     }
     int same = only(was, item, now, UnaryOperator.identity());
-    return same != NONE || !item.isObject()
-        ? same
-        : only(was, item, now, each -> without(each, change));
+    if (same != NONE || !item.isObject()) {
+      return same;
+    }
+    int alike = only(was, item, now, each -> without(each, change));
+    return alike != NONE && isSameItem(item, now.get(alike), change) ? alike : NONE;
+  }
+
+  /** One value of an item, beside the same value of what may be that item now. */
+  private record Member(boolean isNamed, boolean isSame, boolean isText) {}
+
+  /**
+   * Whether enough is left of an item to know it by. A text says what an item is. A number may be
+   * its amount or its id, so one that differs is let pass only if all else fits.
+   */
+  private static boolean isSameItem(JsonNode item, JsonNode other, JsonNode change) {
+    var members = new ArrayList<Member>();
+    compare(item, other, change, members);
+    List<Member> differing = members.stream().filter(it -> !it.isSame).toList();
+    boolean textsAreSame = differing.stream().noneMatch(Member::isText);
+    if (differing.isEmpty()) {
+      return true;
+    }
+    if (differing.stream().allMatch(Member::isNamed)) {
+      return members.stream().anyMatch(it -> !it.isNamed && (it.isText || textsAreSame));
+    }
+    return textsAreSame
+        && differing.stream().noneMatch(Member::isNamed)
+        && members.stream().anyMatch(Member::isText);
+  }
+
+  private static void compare(JsonNode one, JsonNode other, JsonNode change, List<Member> members) {
+    if (one.isObject() && other.isObject() && (change.isObject() || change.isMissingNode())) {
+      Stream.concat(one.properties().stream(), other.properties().stream())
+          .map(Map.Entry::getKey)
+          .distinct()
+          .forEach(name -> compare(one.path(name), other.path(name), change.path(name), members));
+    } else if (one.isArray() && other.isArray() && change.isObject()) {
+      members.add(new Member(false, true, false)); // Its own items are sought in their turn.
+    } else {
+      boolean isText = Stream.of(one, other).anyMatch(it -> it.isTextual() || it.isContainerNode());
+      members.add(new Member(!change.isMissingNode(), one.equals(other), isText));
+    }
   }
 
   /** Whether the other list has changed elsewhere, to something more like the item of a place. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.Json;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +33,40 @@ final class ChangesTest {
   @CsvSource({"a1 m9 t7, a1 t7", "m9 m9 t7, m9 t7", "a1 m9, m9 m9 a1", "a1 m9, a1", "m4 y9, a1 m4"})
   void anItemThatHasGoneOrHasATwinLeavesNoList(String seen, String offered) {
     assertThat(Json.read(changed(seen, offered), JsonNode.class).get("lines").isArray()).isFalse();
+  }
+
+  /** The member at the path is changed to 0 in the only item, which a repair then changes. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          price      | {'sku':'piano','price':9}            | {'sku':'tea','price':3}            | false
+          price      | {'sku':'piano','price':9,'count':1}  | {'sku':'tea','price':9,'count':1}  | false
+          price      | {'id':7,'price':9,'unit':'EUR'}      | {'id':4,'price':3,'unit':'EUR'}    | false
+          count      | {'id':7,'count':1}                   | {'id':4,'count':1}                 | false
+          sku        | {'sku':'piano','count':1}            | {'sku':'tea','count':1}            | false
+          price      | {'price':9}                          | {'price':3}                        | false
+          of.price   | {'of':{'sku':'a','price':9},'n':1}   | {'of':{'sku':'b','price':3},'n':1} | false
+          price      | {'id':7,'price':9}                   | {'id':7,'price':3}                 | true
+          count      | {'sku':'tea','price':9,'count':1}    | {'sku':'tea','price':3,'count':1}  | true
+          note       | {'sku':'tea','note':'x'}             | {'sku':'tea','note':'y'}           | true
+          parts.0    | {'parts':[5,6]}                      | {'parts':[5,7]}                    | true
+          parts.1    | {'parts':[5,6]}                      | {'parts':[5,7]}                    | false
+          """)
+  void anotherItemInItsPlaceDoesNotTakeTheChange(
+      String path, String seen, String offered, boolean takes) {
+    String change = "0";
+    for (String name : List.of(("lines.0." + path).split("[.]")).reversed()) {
+      change = "{\"%s\":%s}".formatted(name, change);
+    }
+    UnaryOperator<String> input = item -> "{\"lines\":[" + item.replace('\'', '"') + "]}";
+    String order = Changes.withListsOf(input.apply(seen), Json.read(change, JsonNode.class));
+
+    JsonNode result = Json.read(Changes.apply(input.apply(offered), order), JsonNode.class);
+
+    assertThat(result.findValue("was") == null).isEqualTo(takes);
   }
 
   private static String changed(String seen, String offered) {

@@ -15,6 +15,8 @@ import java.util.function.Supplier;
 final class Orders {
   static final int MAX_RULINGS = 200_000;
 
+  private static final String AMENDMENTS_AS_SENT = "amendments ";
+
   private final RepairStore repairStore;
   private final SecondApproval second;
   private final StandingOrders standing;
@@ -78,7 +80,7 @@ final class Orders {
       case Control.Decide c when c.verdicts().isEmpty() ->
           earlierOrRefuse(c.author(), "", () -> verdicts.decide(c, now));
       case Control.Decide c -> decide(c, now);
-      case Control.Amend c -> once(c.asGiven(), c.author(), () -> verdicts.amend(c, now));
+      case Control.Amend c -> amend(c, now);
       case Control.Patch c ->
           once(
               c,
@@ -110,6 +112,26 @@ final class Orders {
   private Repair once(Control command, Control.Author author, Supplier<Repair> effect) {
     return repairStore.findOrThrow(
         answers.once(FirstAnswers.ABOUT_REPAIRS, author, command, () -> effect.get().id));
+  }
+
+  private Repair amend(Control.Amend order, long now) {
+    Control.Amend.Sent sent = order.sent();
+    Supplier<Repair> save =
+        () -> once(order.asGiven(), order.author(), () -> verdicts.amend(order, now));
+    if (sent == null) {
+      return save.get();
+    }
+    return repairStore.findOrThrow(
+        answers.once(
+            AMENDMENTS_AS_SENT,
+            order.author(),
+            sent.digest(),
+            () -> {
+              if (sent.refusal() != null) {
+                throw new Refusal(sent.refusal());
+              }
+              return save.get().id;
+            }));
   }
 
   /** A node expands a group into verdicts. A retry's differ, so a refusal holds for the key. */

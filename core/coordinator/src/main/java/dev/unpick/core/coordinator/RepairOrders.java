@@ -88,7 +88,9 @@ final class RepairOrders {
     Map<String, BigDecimal> money = limits.money();
     boolean waits = repair.isWithheld() || hasCausedMore;
     boolean isOpen = repair.phase().isOpen();
-    if (limit != null && (waits || (isOpen && limit.equals(command.outsideLimit())))) {
+    // Who allows none expects the plan to pass that, and wants its values without its effects.
+    if (limit != null
+        && (waits || (isOpen && limit != 0 && limit.equals(command.outsideLimit())))) {
       long count = view.total().outside();
       require(
           count <= limit,

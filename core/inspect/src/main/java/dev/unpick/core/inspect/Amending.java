@@ -2,6 +2,8 @@ package dev.unpick.core.inspect;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
@@ -52,13 +54,24 @@ final class Amending {
           .computeIfAbsent(partitions.holding(amendment.action()), _ -> new ArrayList<>())
           .add(amendment);
     }
-    UnmarkedCalls.check(partitions, order.amendments().stream().map(Amendment::action).toList());
+    List<Ruling.Verdict> verdicts = List.of();
+    Reply.Refused refusal = null;
+    try {
+      UnmarkedCalls.check(partitions, order.amendments().stream().map(Amendment::action).toList());
+      verdicts = check(partitions, order.plan(), unchecked);
+    } catch (Refusal e) {
+      if (e.problem().retryable() || author.idempotencyKey().isEmpty()) {
+        throw e;
+      }
+      refusal = e.refusal();
+    }
     var command =
         new Control.Amend(
             author,
             order.plan(),
-            check(partitions, order.plan(), unchecked),
-            Boolean.TRUE.equals(order.more()));
+            verdicts,
+            Boolean.TRUE.equals(order.more()),
+            new Control.Amend.Sent(Hashes.of(0, Json.write(order)), refusal));
     return partitions.ask(Catalog.COORDINATOR, command, Reply.Repairs.class).repairs().getFirst();
   }
 

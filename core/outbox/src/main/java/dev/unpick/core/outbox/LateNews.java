@@ -38,7 +38,7 @@ record LateNews(
     TAKEN_BACK,
     /** That effect has found that nothing had arrived. */
     NEVER_ARRIVED,
-    /** That effect wants it after all, or a person has left it. */
+    /** A person has left it with that effect. */
     STANDS,
     /** That effect is the one that sends this news. */
     TAKEN_OVER,
@@ -46,7 +46,14 @@ record LateNews(
     ASKED,
     /** A giver asks whether anybody still holds what it sent under the key. */
     WHO_HOLDS,
-    NOBODY_HOLDS
+    NOBODY_HOLDS,
+    /** That effect wants it after all, or has handed it on. */
+    MOVED;
+
+    /** What an effect that holds a giver's, and takes no step for it, tells the giver. */
+    static Kind ofHolder(Entry holder) {
+      return holder.isRight() ? MOVED : STANDS;
+    }
   }
 
   /** The receiver has carried out an attempt at an operation that its entry no longer has. */
@@ -101,7 +108,7 @@ record LateNews(
     }
     for (Entry member : reconciler.family.of(origin)) {
       if (member.held != null && reconciler.heldKey(member).equals(question.key())) {
-        answerGiver(question, Kind.STANDS, member.id);
+        answerGiver(question, Kind.ofHolder(member), member.id);
         return;
       }
     }
@@ -160,7 +167,7 @@ record LateNews(
     Entry origin = reconciler.family.originOf(entry);
     if (news.kind() == Kind.WHO_HOLDS
         && reconciler.family.of(origin).stream().anyMatch(it -> isLaterGiver(it, news))) {
-      answerGiver(news, Kind.STANDS, entry.id);
+      answerGiver(news, Kind.MOVED, entry.id);
       return;
     }
     Move next = origin.transfers.moveOf(news.key());
@@ -172,7 +179,7 @@ record LateNews(
       case CARRIED_OUT -> complete(origin, news, now);
       case NOT_LOST -> writeOffs.ask(origin, news.about(), reconciler, now);
       case TAKEN_BACK -> followTaker(entry, news, Status.COMPENSATED, now);
-      case NEVER_ARRIVED -> followTaker(entry, news, Status.UNDONE, now);
+      case NEVER_ARRIVED, MOVED -> followTaker(entry, news, Status.UNDONE, now);
       case STANDS -> followTaker(entry, news, Status.KEPT, now);
       case TAKEN_OVER -> followTaker(entry, news, Status.PENDING, now);
       case ASKED -> followTaker(entry, news, Status.AWAITING_DECISION, now);

@@ -106,16 +106,50 @@ final class Operations {
 
   /**
    * Whether an entry's next step is an adjustment. That is only between runs of one action, in one
-   * currency.
+   * currency and for one payee. A result handler would take its answer for that to the whole sum.
    */
   boolean adjusts(Entry entry) {
-    Kinds.Declared declared = entry.corrected() == null || entry.isRight() ? null : kinds.of(entry);
-    return declared != null
-        && !entry.holdsAnothers()
+    Run.Effect right = entry.isRight() ? null : entry.corrected();
+    Kinds.Declared declared = right == null ? null : kinds.of(entry);
+    if (right == null || declared == null || entry.holdsAnothers()) {
+      return false;
+    }
+    Run.Effect sent = Objects.requireNonNull(entry.held);
+    return Objects.equals(currencyOf(entry, sent), currencyOf(entry, right))
         && (takesReplacements(declared.kind())
             || (declared.compensation() instanceof Compensation.Reversal
-                && declared.kind().difference().isPresent()))
-        && Objects.equals(currencyOf(entry, entry.held), currencyOf(entry, entry.wanted));
+                && declared.kind().difference().isPresent()
+                && kinds.resultOfHeld(entry) == null
+                && declared.kind().resultHandler().isEmpty()
+                && haveOnePayee(declared.release(), declared.kind(), entry, sent, right)));
+  }
+
+  /**
+   * What is left of a payload when its own amounts are taken off it says where it goes. One request
+   * cannot reach two such places.
+   */
+  private <P extends Record> boolean haveOnePayee(
+      Catalog release, EffectKind<P> kind, Entry entry, Run.Effect sent, Run.Effect right) {
+    boolean differInOneNumber = Kinds.differences(sent, right) <= 1;
+    if (differInOneNumber
+        && !Objects.equals(
+            kinds.amountOf(entry.position(), sent), kinds.amountOf(entry.position(), right))) {
+      return true;
+    }
+    try {
+      return withoutAmounts(release, kind, sent).equals(withoutAmounts(release, kind, right));
+    } catch (OutOfMemoryError e) {
+      throw e;
+    } catch (RuntimeException | Error _) {
+      return differInOneNumber; // The kind may refuse a difference of nothing.
+    }
+  }
+
+  private <P extends Record> String withoutAmounts(
+      Catalog release, EffectKind<P> kind, Run.Effect effect) {
+    kinds.begin(release, CodeInvocation.Part.COMPENSATION, kind, effect.payload());
+    return Json.write(
+        kind.difference().orElseThrow().apply(read(kind, effect), read(kind, effect)));
   }
 
   /** After a void, an attached database would hold what a transaction first wrote, for a while. */
@@ -144,8 +178,8 @@ final class Operations {
         : entry.subject();
   }
 
-  private @Nullable String currencyOf(Entry entry, Run.@Nullable Effect effect) {
-    Amount amount = kinds.amountOf(entry.position(), Objects.requireNonNull(effect));
+  private @Nullable String currencyOf(Entry entry, Run.Effect effect) {
+    Amount amount = kinds.amountOf(entry.position(), effect);
     return amount == null ? null : amount.currency();
   }
 

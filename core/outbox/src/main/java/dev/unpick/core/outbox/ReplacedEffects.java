@@ -62,7 +62,7 @@ final class ReplacedEffects {
     if (taker.operation == null && taker.held == null) {
       end(taker, LateNews.Kind.NEVER_ARRIVED);
     } else if (taker.stage() == Stage.SETTLED) {
-      end(taker, LateNews.Kind.STANDS);
+      end(taker, LateNews.Kind.ofHolder(taker));
     } else if (taker.stage() == Stage.PARKED) {
       tell(taker, LateNews.Kind.ASKED);
     }
