@@ -8,6 +8,7 @@ import dev.unpick.attach.journal.Edit;
 import dev.unpick.attach.journal.FormerKeys;
 import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Packer;
+import dev.unpick.attach.journal.Spans;
 import dev.unpick.attach.setup.Sessions;
 import dev.unpick.model.api.ErasureCommand.Part;
 import dev.unpick.model.attach.RowName;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One try at an order. It deletes the rows as the application would, with triggers and cascades.
@@ -84,13 +86,21 @@ final class Erasure {
       through = packer.pack();
       journal.scan(from, through, null, this::take);
     }
+    Spans found = null;
     if (refusal.isEmpty()) {
       places.forEach(place -> gone.addAll(place.names()));
-      search();
+      found = search();
+      gone.addAll(found == null ? Set.of() : found.keys());
       gone.removeAll(alive);
       refusal = alive.isEmpty() ? "" : "Some rows are inserted again and again";
     }
-    finish();
+    finish(found != null ? found : wholly(gone));
+  }
+
+  private static Spans wholly(Set<RowName> keys) {
+    var spans = new Spans();
+    keys.forEach(key -> spans.add(key, Spans.Spot.FIRST, Spans.Spot.LAST));
+    return spans;
   }
 
   /** Returns false if it lacks a lock. */
@@ -189,33 +199,37 @@ final class Erasure {
     return match.has(edit.layout(), edit.after()) && !match.columns.hasEnded(edit.layout());
   }
 
-  /** Adds the rows that only the journal has. It reads all of that only if it must. */
-  private void search() throws SQLException {
+  /**
+   * The rows in the journal. Null if they are just those of the keys, which saves reading it all.
+   */
+  private @Nullable Spans search() throws SQLException {
     places.forEach(place -> tables.add(place.rel));
     List<Cascade> cascades = Cascade.from(sql, packer.layouts(), List.copyOf(tables));
-    if (!cascades.isEmpty() || !places.stream().allMatch(Place::isNamedByKeys) || mayHaveMoved()) {
-      List<Match> named = places.stream().map(it -> it.match).toList();
-      gone.addAll(new Search(journal, named, cascades, this::isOwn).through(through));
+    if (cascades.isEmpty() && places.stream().allMatch(Place::isNamedByKeys) && !mayHaveMoved()) {
+      return null;
     }
+    List<Match> named = places.stream().map(it -> it.match).toList();
+    return new Search(journal, named, cascades, this::isOwn).through(through);
   }
 
-  /** Whether one of the rows came to its key from another, or by an undo. */
+  /** Whether a row may have come to one of the keys from another, or left it for another. */
   private boolean mayHaveMoved() throws SQLException {
-    var moves = new ArrayList<RowName>();
+    var doubts = new HashSet<RowName>();
     journal.scan(
         0,
         through,
         gone,
         commit ->
             commit.edits().stream()
-                .filter(it -> FormerKeys.isMove(it) || (commit.isUndo() && it.before() == null))
+                .filter(it -> FormerKeys.isMove(it) || (it.after() == null && !isOwn(commit)))
                 .map(Edit::row)
                 .filter(gone::contains)
-                .forEach(moves::add));
-    return !moves.isEmpty();
+                .forEach(doubts::add));
+    return !doubts.isEmpty();
   }
 
-  private void finish() throws SQLException {
+  /** Unpick erases by key, but the journal keeps what other rows did under those keys. */
+  private void finish(Spans rows) throws SQLException {
     boolean haveRules =
         gone.stream()
             .map(RowName::table)
@@ -224,7 +238,7 @@ final class Erasure {
             .anyMatch(it -> it.body().rules() != null);
     // A row that waits to be sent must still reach Unpick, with all that its rules read.
     journal.strip(
-        gone, haveRules, through, it -> haveRules && it.number() > recorded && !isOwn(it));
+        rows, haveRules, through, it -> haveRules && it.number() > recorded && !isOwn(it));
     List<RowName> names = List.copyOf(gone);
     sql.run(
         "insert into unpick.erased select ?, place, generation, key from unnest(?::bigint[],"

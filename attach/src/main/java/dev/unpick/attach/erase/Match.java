@@ -18,8 +18,10 @@ final class Match {
   /** The type of each column, in which its values are compared. */
   private final List<KeyType> types;
 
-  /** With each other spelling of them that has been {@linkplain #learn learnt}. */
   final Set<List<String>> values = new HashSet<>();
+
+  /** The other texts for them that have been {@linkplain #learn learnt}. */
+  private final Set<List<String>> spellings = new HashSet<>();
 
   Match(Columns columns, List<KeyType> types) {
     this.columns = columns;
@@ -28,7 +30,14 @@ final class Match {
 
   /** Call {@link #learn} with the row's commit first. */
   boolean has(Layout layout, @Nullable Image row) {
-    return values.contains(columns.values(layout, row));
+    List<String> own = columns.values(layout, row);
+    return values.contains(own) || spellings.contains(own);
+  }
+
+  /** The spellings of the rest have to be learnt again. */
+  void remove(List<String> value) {
+    values.remove(value);
+    spellings.clear();
   }
 
   /** Whether a layout's rows can have one of the values under another text. */
@@ -52,7 +61,7 @@ final class Match {
         }
       }
     }
-    others.removeIf(it -> it.isEmpty() || values.contains(it));
-    values.addAll(KeyType.equalToAny(sql, types, List.copyOf(others), List.copyOf(values)));
+    others.removeIf(it -> it.isEmpty() || values.contains(it) || spellings.contains(it));
+    spellings.addAll(KeyType.equalToAny(sql, types, List.copyOf(others), List.copyOf(values)));
   }
 }

@@ -1,10 +1,9 @@
 package dev.unpick.attach.journal;
 
-import dev.unpick.model.attach.RowName;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * A transaction in the journal, or one part of a large one. For each row, numbers follow the order
@@ -42,7 +41,7 @@ public record Commit(
     return reaches != 0;
   }
 
-  Commit without(Set<RowName> rows) {
+  Commit without(Spans rows) {
     return new Commit(
         number,
         xid,
@@ -57,9 +56,14 @@ public record Commit(
         unreadable,
         unsent,
         visibleMicros,
-        edits.stream().filter(it -> !rows.contains(it.row())).toList(),
+        IntStream.range(0, edits.size())
+            .filter(at -> !rows.has(edits.get(at).row(), new Spans.Spot(number, at)))
+            .mapToObj(edits::get)
+            .toList(),
         triggered,
-        seen.stream().filter(it -> !rows.contains(it.row())).toList());
+        seen.stream()
+            .filter(it -> !rows.has(it.row(), new Spans.Spot(number, edits.size())))
+            .toList());
   }
 
   void write(Encoder out) {

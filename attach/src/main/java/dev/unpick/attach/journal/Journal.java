@@ -146,17 +146,17 @@ public record Journal(Sql sql, Layouts layouts) {
    * @param maybeSeen whether witnesses may have shown them, which no hash tells
    * @param owed the commits that are still to be reported whole
    */
-  public void strip(Set<RowName> rows, boolean maybeSeen, long through, Predicate<Commit> owed)
+  public void strip(Spans rows, boolean maybeSeen, long through, Predicate<Commit> owed)
       throws SQLException {
     var numbers = new TreeSet<Long>();
     var owedNumbers = new TreeSet<Long>();
     scan(
         0,
         through,
-        maybeSeen ? null : rows,
+        maybeSeen ? null : rows.keys(),
         commit -> {
           if (Stream.concat(commit.edits().stream(), commit.seen().stream())
-              .anyMatch(edit -> rows.contains(edit.row()))) {
+              .anyMatch(edit -> rows.keys().contains(edit.row()))) {
             numbers.add(commit.number());
             if (owed.test(commit)) {
               owedNumbers.add(commit.number());

@@ -99,7 +99,9 @@ begin
         patience text := current_setting('lock_timeout');
         setting text;
       begin
-        if current_setting('transaction_isolation') <> 'serializable' then
+        if current_setting('transaction_read_only')::boolean then
+          return null;
+        elsif current_setting('transaction_isolation') <> 'serializable' then
           begin
             setting := set_config('lock_timeout', '50ms', true);
             select array[%s], array[%s] into tables, shown from only %s o where o.ctid = new.ctid;

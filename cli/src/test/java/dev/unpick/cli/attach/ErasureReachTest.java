@@ -14,6 +14,8 @@ import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -185,27 +187,97 @@ final class ErasureReachTest extends OnPostgres {
     assertThat(shop.faults()).isEmpty();
   }
 
-  @Test
-  void aChangeOfKeyThatRelease070RecordedIsFollowedByItsOrder() throws Exception {
-    attach(ACCOUNTS);
-    shop.as("bot", "update accounts set mail = mail || '2'");
+  /** The job shifts the halves against the parts' bounds. */
+  @ParameterizedTest
+  @CsvSource({"3, 1", "1500, 0"})
+  void aChangeOfKeyThatRelease070RecordedIsPairedAsThisOnePairsIt(int rows, int seen)
+      throws Exception {
+    attach(
+        """
+        create table jobs (id int primary key); create table accounts (id int primary key, street text, seen int);
+        insert into accounts select n, 'no. ' || n, 0 from generate_series(1, %d) n
+        """
+            .formatted(rows));
+    shop.as(
+        "bot",
+        "begin; insert into jobs values (1); update accounts set id = -id, seen = %d; commit"
+            .formatted(seen));
     shop.settle();
     var sql = shop.own();
-    Commit commit = new Journal(sql, new Layouts(sql)).from(1).getFirst();
-    List<Long> stored = formerKeys(commit);
-    commit.edits().replaceAll(ErasureReachTest::asInFormat4);
-    assertThat(formerKeys(commit)).isEqualTo(stored).hasSize(3).doesNotHaveDuplicates();
+    var parts = new ArrayList<Commit>();
+    new Journal(sql, new Layouts(sql)).scan(0, Long.MAX_VALUE, null, parts::add);
+    List<Long> stored = formerKeys(parts);
+    parts.forEach(it -> it.edits().replaceAll(ErasureReachTest::asInFormat4));
+    assertThat(formerKeys(parts)).isEqualTo(stored).hasSize(rows);
   }
 
-  private static List<Long> formerKeys(Commit commit) {
-    return commit.edits().stream()
-        .filter(FormerKeys::isMove)
-        .map(it -> FormerKeys.of(commit, it))
-        .toList();
+  private static List<Long> formerKeys(List<Commit> parts) {
+    var keys = new ArrayList<Long>();
+    Edit previous = null;
+    for (Commit part : parts) {
+      Arrays.stream(FormerKeys.in(part, previous)).filter(it -> it != 0).forEach(keys::add);
+      previous = part.edits().getLast();
+    }
+    return keys;
   }
 
   private static Edit asInFormat4(Edit edit) {
     var intent = new Intent(edit.intent().named(), Map.of(), false, List.of(), 0);
     return new Edit(edit.layout(), edit.before(), edit.after(), intent);
+  }
+
+  /**
+   * Ann is erased under the key that she has last. Bob's dead cart is from his time under key 4.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          clerk: insert into people values (5, 'secret') / bot: begin; update people set id = 6 where id = 5; update people set id = 5 where id = 4; commit | 6
+          bot: update people set id = 7 where id = 4 / clerk: insert into people values (5, 'secret'); update people set id = 4 where id = 5 | 4
+          bot: update people set id = 7 where id = 4 / clerk: insert into people values (4, 'secret') | 4
+          """)
+  void aRowThatHasHadOneOfHerKeysComesOutRight(String steps, String key) throws Exception {
+    attach(
+        """
+        create table people (id int primary key, name text);
+        create table carts (id int primary key, person int references people on delete cascade, note text);
+        insert into people values (4, 'bob'); insert into carts values (1, 4, 'of bob')
+        """);
+    shop.as("bot", "delete from carts");
+    for (String step : steps.split(" / ")) {
+      String[] parts = step.split(": ", 2);
+      shop.as(parts[0], parts[1]);
+    }
+    erase(key, "people");
+    shop.revoke("bot");
+    assertThat(shop.refusals()).isEmpty();
+    assertThat(shop.rows("people")).containsExactly("(4,bob)");
+    assertThat(shop.rows("carts")).containsExactly("(1,4,\"of bob\")");
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void aRowThatAnUndoTookFromHerKeyGoesBackThereWithAReinstatement() throws Exception {
+    attach(ACCOUNTS);
+    shop.as("clerk", "delete from accounts where mail = 'ann'");
+    shop.as("bot", "update accounts set mail = 'ann' where mail = 'bob'");
+    shop.revoke("bot");
+    erase("ann", "accounts");
+    shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+    assertThat(shop.rows("accounts")).containsExactly("(ann,other,0)", "(cy,\"other too\",0)");
+  }
+
+  @Test
+  void sheIsFollowedThroughAnUndoAndItsReinstatement() throws Exception {
+    attach(ACCOUNTS);
+    shop.as("bot", "update accounts set mail = mail || '2'");
+    shop.revoke("bot");
+    shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+    erase("ann2", "accounts");
+    undoTheBot();
+    assertThat(shop.admin.texts("select mail from accounts order by 1"))
+        .containsExactly("bob", "cy");
   }
 }

@@ -137,4 +137,11 @@ final class WitnessTest extends WithRules {
     assertThat(shop.admin.texts("select label from unpick.inbox where statement = 'saw'"))
         .containsExactly("20s");
   }
+
+  @Test
+  void aTransactionMayBecomeReadOnlyBeforeItsCommit() throws Exception {
+    openWithKeys("int", "int");
+    shop.as("clerk", "begin; update orders set note = 'seen'; set transaction read only; commit");
+    assertThat(shop.rows("orders")).containsExactly("(1,0,seen)");
+  }
 }
