@@ -1,5 +1,7 @@
 # Erasure
 
+Later changes are in [eras](erasure-eras.md) and [when an erasure is gone](erasure-gone.md).
+
 ## The problem
 
 In a pilot, a customer was deleted at her request, and a later repair mailed her. Another undo brought her contact back. Her history also stayed readable, and nothing said when it would be gone.

@@ -253,6 +253,11 @@ public final class Backup implements AutoCloseable {
         .forEach(Incarnation::deleteAll);
   }
 
+  /** No incarnation has a snapshot or a log from before this commit time. */
+  public long oldestTime() {
+    return incarnations().mapToLong(Incarnation::oldestTime).min().orElse(0);
+  }
+
   /** One that ran on after another was restored may be the real cluster, and that one a drill. */
   private static boolean outlived(Incarnation older, long latest, Incarnation restored) {
     return older.restoredMicros() < restored.restoredMicros()

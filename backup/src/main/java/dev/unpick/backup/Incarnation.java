@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -313,6 +314,17 @@ public final class Incarnation {
     return list(keys.in("bases", group)).stream()
         .map(base -> new Base.Id(group, number(base, 0), number(base, 1)))
         .toList();
+  }
+
+  /** Of its oldest base or log. */
+  long oldestTime() {
+    return LongStream.concat(
+            logsFrom(0).limit(1).mapToLong(LogFile::time),
+            list(keys.in("bases")).stream()
+                .flatMap(group -> bases(Integer.parseInt(group)).stream())
+                .mapToLong(Base.Id::time))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   Base base(Base.Id id) {

@@ -24,6 +24,9 @@ public interface Replication extends AutoCloseable {
    */
   void tidy() throws IOException;
 
+  /** Deletes what the shared log has of replicas that have left this node. */
+  void forgetDeparted();
+
   /**
    * How long the quickest small write of any log has taken since the last call, if there was one. A
    * busy machine makes some writes slow, but only a slow disk makes them all so.

@@ -150,6 +150,18 @@ final class SlicesTest {
     }
   }
 
+  @Test
+  void theOldestRecordOnDiskIsThatOfASliceWhichHasPartlyExpired() {
+    try (var store = DiskStore.open(root, RandomWork.SMALL)) {
+      playDays(store, 0, 4, "plain", 3);
+      assertThat(store.record(START)).isNull();
+      assertThat(store.oldestOnDisk()).isEqualTo(START);
+
+      playDays(store, 4, 5, "plain", 3);
+      assertThat(store.oldestOnDisk()).isEqualTo(START + DAY);
+    }
+  }
+
   /** Keys end after a day. */
   private static void playDays(DiskStore store, int from, int until, String text, int keptDays) {
     long step = DAY / BATCHES_A_DAY;

@@ -244,6 +244,12 @@ public final class TestCluster {
     for (Timeline timeline = cluster.timeline(); timeline.now() < micros; ) {
       advance(Duration.of(Math.min(micros - timeline.now(), STRIDE_MICROS), ChronoUnit.MICROS));
       timeline.runFor(Duration.ofSeconds(3));
+      // It has neither files to rewrite nor a backup.
+      asOperator()
+          .witnessErasures(
+              cleared ->
+                  new ErasureCommand.Witness(
+                      cleared, Long.MAX_VALUE, List.of(), timeline.now(), Long.MAX_VALUE, 0));
     }
   }
 

@@ -4,6 +4,8 @@ import static dev.unpick.testkit.ErasedShop.ACCOUNTS;
 import static dev.unpick.testkit.ErasedShop.EVERYWHERE;
 import static dev.unpick.testkit.ErasedShop.LABEL;
 import static dev.unpick.testkit.ErasedShop.ORDERS;
+import static dev.unpick.testkit.ErasedShop.PAY;
+import static dev.unpick.testkit.ErasedShop.PRICE;
 import static dev.unpick.testkit.ErasedShop.SHIP;
 import static dev.unpick.testkit.ErasedShop.STATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,9 +14,14 @@ import dev.unpick.core.inspect.Inspection;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.ReadSetCommand;
 import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
@@ -25,6 +32,7 @@ import dev.unpick.testkit.ErasedShop.Order;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** All that is Ann's has the word "secret" in it, wherever it is kept and whoever has read it. */
@@ -129,6 +137,67 @@ class ErasedIsHiddenTest {
     }
     unpick.advanceTo(date);
     assertThat(unpick.placesOf("secret")).isEmpty();
+  }
+
+  @Test
+  void anOpenEffectOfHersIsHiddenInTheBacklog_andAfterARestore() {
+    unpick.receivers().behave(LABEL, _ -> Outcome.notSent("No road to secret street", 1_000_000));
+    unpick.settleAfterEachWrite(false);
+    shop.call(SHIP, ANN, "secret-1");
+    shop.pass(5);
+    assertThat(Json.write(shop.inspect().backlogs())).contains("secret street");
+    long cut = unpick.cluster().timeline().now();
+    unpick.startErasing(EVERYWHERE, ANN);
+    shop.pass(2);
+    assertThat(Json.write(shop.inspect().backlogs())).contains("label").doesNotContain("secret");
+
+    restoreTo(cut);
+    Reply open =
+        unpick.cluster().call(shop.partition("shop", ANN), new RestoreCommand.ShowRestore(null, 9));
+    assertThat(Json.write(open)).contains("label").doesNotContain("secret");
+  }
+
+  @Test
+  void aRefundThatARestoreHasLostIsListedWithoutHerName() {
+    unpick.as("bot").set(PRICE, "tea", 300L);
+    shop.call(PAY, ANN, "secret-1");
+    shop.call(PAY, "bob", "plain-1");
+    long cut = unpick.cluster().timeline().now();
+    unpick.revoke("bot");
+    unpick.erase(EVERYWHERE, ANN);
+
+    restoreTo(cut);
+    assertThat(Json.write(unpick.questions().stream().map(unpick::listed).toList()))
+        .contains("plain-1", "an erased key")
+        .doesNotContain("secret");
+  }
+
+  @Test
+  void aPartitionThatHasLostAnErasureAnswersNoLookUpUntilItHasItAgain() {
+    Group prices = shop.partition("shop", "tea");
+    String buyer =
+        Stream.of("a", "b", "c", "d")
+            .filter(it -> !shop.partition("shop", it).equals(prices))
+            .findFirst()
+            .orElseThrow();
+    Group.Point before = prices.point();
+    unpick.erase(EVERYWHERE, "tea");
+    unpick.cluster().coordinator().stop(0);
+    prices.resumeFrom(before);
+    prices.start();
+
+    unpick.settleAfterEachWrite(false);
+    String input = Json.write(new Order(buyer, "1", "", 0));
+    var pay = new Command.Invoke(Caller.of("clerk"), "", "pay", input, List.of());
+    assertThat(unpick.cluster().call(shop.partition("shop", buyer), pay))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, it -> assertThat(it.problem()).isEqualTo(Problem.UNAVAILABLE));
+  }
+
+  private void restoreTo(long cut) {
+    RestoredBank.markRestored(unpick.cluster(), cut);
+    unpick.cluster().groups().forEach(Group::start);
+    shop.pass(10);
   }
 
   private void read(String task, String order) {

@@ -78,6 +78,32 @@ class ErasedMoneyTest {
   }
 
   @Test
+  void alsoIfThatActionHadTakenTheChargeOverBeforeItWasErased() {
+    bothBid();
+    unpick.receivers().behave(CHARGE, _ -> Outcome.notSent("Busy", 1_000_000));
+    unpick.startRevoking("bot");
+    shop.pass(5);
+    unpick.startErasing(EVERYWHERE, "ann");
+    shop.pass(2);
+
+    unpick.receivers().behave(CHARGE, _ -> Outcome.done(""));
+    shop.pass(60);
+    assertThat(shop.paid("bob")).isZero();
+    assertThat(shop.paid("ann")).isZero();
+  }
+
+  @Test
+  void aChargeThatAnotherActionHasTakenBackIsHiddenOnceItsOwnKeyIsErased() {
+    bothBid();
+    RepairView repair = unpick.revoke("bot");
+    unpick.erase(EVERYWHERE, "bob");
+
+    assertThat(Json.write(shop.inspect().outside(repair.id(), EffectFilter.ALL, Paging.first(9))))
+        .contains("ann street")
+        .doesNotContain("bob");
+  }
+
+  @Test
   void anErasedChargeIsNeitherReversedNorShown_thoughAnotherActionWantsItsReference() {
     bothBid();
     unpick.erase(EVERYWHERE, "bob");

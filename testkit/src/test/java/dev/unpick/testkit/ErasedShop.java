@@ -11,6 +11,7 @@ import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Money;
+import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
@@ -148,6 +149,9 @@ final class ErasedShop {
                 ENTER,
                 1,
                 (it, in) -> {
+                  if (in.amount < 0 && !it.row(ACCOUNTS, in.customer).exists()) {
+                    throw new Rejection("No such account");
+                  }
                   owe(it, in);
                   it.effect("statement", STATEMENT, in.customer, new Label(in.note));
                 }))

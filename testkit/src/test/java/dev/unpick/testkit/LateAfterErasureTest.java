@@ -19,6 +19,7 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Erasure;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
@@ -26,6 +27,7 @@ import dev.unpick.testkit.ErasedShop.Order;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -161,6 +163,29 @@ class LateAfterErasureTest {
     shop.pass(3);
     assertThat(unpick.exists(ORDERS, "ann/new")).isTrue();
     assertThat(unpick.exists(ORDERS, "ann/old")).isFalse();
+  }
+
+  @Test
+  void aPostingThatHerMissingAccountRefusesAsksNobody() {
+    unpick.as("bot").set(PRICE, "tea", 300L);
+    shop.call(POST, "ann", "1");
+    unpick.erase(List.of("billing"), "ann");
+
+    unpick.revoke("bot");
+    assertThat(shop.inspect().decisionGroups(DecisionFilter.OPEN)).isEmpty();
+    assertThat(unpick.exists(ACCOUNTS, "ann")).isFalse();
+  }
+
+  @Test
+  void herRequestIsNotRunAgain_thoughItsKeyIsOverADayOld() {
+    var first = (Reply.Done) ship("old", "first");
+    unpick.erase(EVERYWHERE, "ann");
+    unpick.advanceTo(unpick.cluster().timeline().now() + TimeUnit.DAYS.toMicros(3));
+
+    assertThat(((Reply.Done) ship("old", "first")).action()).isEqualTo(first.action());
+    assertThat(unpick.exists(ORDERS, "ann/old")).isFalse();
+    assertThat(ship("new", "first")).isInstanceOf(Reply.Done.class);
+    assertThat(unpick.exists(ORDERS, "ann/new")).isTrue();
   }
 
   private Reply ship(String id, String idempotencyKey) {

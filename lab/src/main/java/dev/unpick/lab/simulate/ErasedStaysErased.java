@@ -23,12 +23,10 @@ import dev.unpick.testkit.Timeline;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
@@ -53,7 +51,9 @@ final class ErasedStaysErased implements Checker {
   private final Map<Key, Position> everErased = new HashMap<>();
 
   private final Map<ActionId, Action> actions = new HashMap<>();
-  private final Set<String> attempted = new HashSet<>();
+
+  /** By idempotency key. */
+  private final Map<String, ActionId> senders = new HashMap<>();
 
   private record Key(int partition, String name) {}
 
@@ -135,8 +135,10 @@ final class ErasedStaysErased implements Checker {
   void begun(Attempt attempt) {
     ActionId id = attempt.effect().action();
     Action action = actions.get(id);
-    if (attempted.add(attempt.key())
+    boolean isFirst = senders.putIfAbsent(attempt.key(), id) == null;
+    if (isFirst
         && action != null
+        && !takesBackAnotherKeys(attempt, action)
         && attempt.target() instanceof Attempt.Outside
         && (action.erased() || isErased(new Key(id.partition(), action.key()), id.position()))) {
       require(
@@ -149,6 +151,14 @@ final class ErasedStaysErased implements Checker {
                               && it.payload().equals(attempt.payload())),
           () -> "A repair has sent " + attempt + " for " + action);
     }
+  }
+
+  /** An action may have been handed that before it was erased. */
+  private boolean takesBackAnotherKeys(Attempt attempt, Action action) {
+    return attempt.amends().stream()
+        .map(senders::get)
+        .map(actions::get)
+        .anyMatch(sender -> sender != null && !sender.key().equals(action.key()));
   }
 
   @Override

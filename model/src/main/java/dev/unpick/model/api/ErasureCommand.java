@@ -20,6 +20,37 @@ public sealed interface ErasureCommand extends Command {
   /** Newest first. */
   record ListErasures(long beforeId, int limit) implements ErasureCommand {}
 
+  /** Lists the orders that are not gone, oldest first. */
+  record ListOpen() implements ErasureCommand {}
+
+  /**
+   * What the partitions, the replicas and the backup say of erased data.
+   *
+   * @param cleared the stamps of the orders whose partitions have all deleted their keys
+   * @param purgedRound the last round of rewriting files that every replica has finished
+   * @param silent the nodes that have replicas, and did not say
+   * @param time the commit time after they had said so
+   * @param backupFrom the backup has nothing from before this commit time
+   * @param backupMicros as in {@link Erase}, by now
+   */
+  record Witness(
+      List<Long> cleared,
+      long purgedRound,
+      List<String> silent,
+      long time,
+      long backupFrom,
+      long backupMicros)
+      implements ErasureCommand {}
+
+  /**
+   * How far the bytes of an order's deleted keys have gone.
+   *
+   * @param round every replica has to finish this round of rewriting its files, or a later one
+   * @param purgedTime the commit time by which all had, or 0
+   * @param goneMicros when the backup was found to have nothing from before that, or 0
+   */
+  record Ending(long stamp, long round, long purgedTime, long goneMicros) {}
+
   /**
    * An order, without its keys.
    *

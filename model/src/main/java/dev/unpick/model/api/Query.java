@@ -308,12 +308,12 @@ public sealed interface Query extends Command {
   record Mentioning(Reply reply, List<Mention> mentions) implements Answer {}
 
   /**
-   * A row that an item's action has read.
+   * A row that an item's action has read, or an action whose effect the item shows as sent.
    *
    * @param item a JSON pointer into the answer
-   * @param key as the answer shows it
+   * @param key as the answer shows it. Null for an action
    */
-  record Mention(String item, RowAt row, String key) {}
+  record Mention(String item, RowAt row, @Nullable String key) {}
 
   record Callers(List<Called> items) implements Answer {}
 

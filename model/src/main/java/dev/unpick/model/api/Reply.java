@@ -10,6 +10,7 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
 import dev.unpick.model.webhook.Subscription;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Command}. */
@@ -128,13 +129,18 @@ public sealed interface Reply
    *
    * @param overdueMicros how far history is being kept past its retention
    * @param heldBy what needs it
+   * @param word the last about the replicas and the backup, unless the leader is new
+   * @param heard by running partition that lags, the stamp of the last order that it has heard of
    */
   record Erasures(
       List<ErasureCommand.Order> orders,
       long retentionMicros,
       long overdueMicros,
       String heldBy,
-      long nowMicros)
+      long nowMicros,
+      List<ErasureCommand.Ending> endings,
+      ErasureCommand.@Nullable Witness word,
+      Map<Integer, Long> heard)
       implements Reply {}
 
   /** Only so many of an order's first effects fitted into one batch. */

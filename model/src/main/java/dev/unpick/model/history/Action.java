@@ -117,12 +117,9 @@ public record Action(
     return Stream.concat(Stream.of(position.name()), aliases().stream());
   }
 
-  /** Whether it has what a scout's guess at it cannot know: another place, or an erasure. */
+  /** Whether it or an ancestor has had another place, which a scout's guess at it cannot know. */
   public boolean isKnownElsewhere() {
-    return hasMoved()
-        || !aliases().isEmpty()
-        || erased
-        || (!position.isLive() && !era.equals(Era.FIRST));
+    return hasMoved() || !aliases().isEmpty();
   }
 
   /** The clock value whose release it runs. A call that has moved keeps its own. */

@@ -76,8 +76,6 @@ public record Call(
         key,
         handler,
         0,
-        Run.CANCELLED,
-        Era.FIRST,
-        false);
+        Run.CANCELLED);
   }
 }

@@ -14,6 +14,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.view.RestoreStatus;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
@@ -27,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -75,7 +77,7 @@ public final class BackupAgent implements AutoCloseable {
   private final ScheduledExecutorService rounds =
       Executors.newSingleThreadScheduledExecutor(threads("backup"));
   private final ScheduledExecutorService upkeep =
-      Executors.newScheduledThreadPool(3, threads("backup-upkeep"));
+      Executors.newScheduledThreadPool(4, threads("backup-upkeep"));
   private final ExecutorService bases;
   private final KeptBrief brief;
   private Runnable lastRound = () -> {};
@@ -115,8 +117,26 @@ public final class BackupAgent implements AutoCloseable {
 
   /** Call it once the node has saved its layout. */
   public void start() {
+    var witness = new ErasureWitness(layout, self, catalog, groups, backup);
     groups.serve(
-        Lane.BACKUP, (_, _, respond) -> respond.accept(Json.write(report()).getBytes(UTF_8)));
+        Lane.BACKUP,
+        (_, body, respond) -> {
+          if (Arrays.equals(body, ErasureWitness.QUESTION)) {
+            Thread.startVirtualThread(
+                () -> respond.accept(Codec.NUMBER.encode(witness.purgedRound())));
+          } else {
+            respond.accept(Json.write(report()).getBytes(UTF_8));
+          }
+        });
+    PeriodicTasks.repeat(
+        upkeep,
+        ErasureWitness.EVERY,
+        ErasureWitness.EVERY,
+        () -> {
+          if (leadsCoordinator()) {
+            witness.testify();
+          }
+        });
     if (!incarnation.equals(Incarnation.FIRST)) {
       PeriodicTasks.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::watchHold);
     }

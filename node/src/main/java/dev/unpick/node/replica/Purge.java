@@ -18,12 +18,14 @@ import java.util.function.BooleanSupplier;
  * Rids one replica's files of what is deleted, when its store {@linkplain Purges asks} for that.
  * The values are written anew, and then snapshots replace the older ones and the log.
  */
-final class Purge implements AutoCloseable {
+public final class Purge implements AutoCloseable {
   /** A snapshot keeps the log from the one before, and the first may be amid the old files. */
   private static final int SNAPSHOTS = 3;
 
   /** Between snapshots, so that followers keep up. */
   private static final long PAUSE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final String FILE = "purged";
 
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -46,7 +48,7 @@ final class Purge implements AutoCloseable {
   private int snapshotsLeft;
 
   Purge(Path replicaFolder, BooleanSupplier hasRoom) {
-    file = replicaFolder.resolve("purged");
+    file = replicaFolder.resolve(FILE);
     this.hasRoom = hasRoom;
   }
 
@@ -70,7 +72,7 @@ final class Purge implements AutoCloseable {
     }
     step = CompletableFuture.completedFuture(false);
     long asked = Purges.roundIn(store);
-    round = round < 0 && asked != 0 ? finished() : round;
+    round = round < 0 && asked != 0 ? read(file) : round;
     if (snapshotsLeft > 0 && appliedIndex != lookedAtIndex) {
       log.endFiles();
       step = log.snapshot();
@@ -99,7 +101,12 @@ final class Purge implements AutoCloseable {
     }
   }
 
-  private long finished() {
+  /** The last round that a replica has finished, or 0. Any thread may ask. */
+  public static long finishedIn(Path replicaFolder) {
+    return read(replicaFolder.resolve(FILE));
+  }
+
+  private static long read(Path file) {
     try {
       return Long.parseLong(Files.readString(file));
     } catch (IOException | NumberFormatException _) {

@@ -34,6 +34,8 @@ final class Upkeep {
   private final Supplier<Locator> locator;
   private final Runnable startReplicas;
 
+  private boolean hadReplicas = true;
+
   Upkeep(
       Services services,
       Map<Integer, Replica> replicas,
@@ -127,6 +129,11 @@ final class Upkeep {
   }
 
   private void tidySharedLog() {
+    // With no replica, nothing would ever replace the last entries, which may be erased later.
+    if (replicas.isEmpty() && hadReplicas) {
+      services.replication().forgetDeparted();
+    }
+    hadReplicas = !replicas.isEmpty();
     try {
       if (replicas.values().stream().allMatch(replica -> replica.log() != null)) {
         services.replication().tidy();

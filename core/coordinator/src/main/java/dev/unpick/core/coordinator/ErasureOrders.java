@@ -26,6 +26,7 @@ import dev.unpick.model.topology.Safeguards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -64,17 +65,26 @@ final class ErasureOrders {
   }
 
   Reply submit(ErasureCommand command, Safeguards safeguards, Expiry expiry, long now) {
+    List<Order> orders = execute(command, now);
     return new Reply.Erasures(
-        execute(command, now),
+        orders,
         safeguards.retentionMicros(),
         TimeUnit.SECONDS.toMicros(expiry.overdueSeconds()),
         expiry.holder(),
-        now);
+        now,
+        orders.stream().map(erasures.endings::of).filter(Objects::nonNull).toList(),
+        erasures.endings.lastWord(),
+        erasures.lagging());
   }
 
   private List<Order> execute(ErasureCommand command, long now) {
     return switch (command) {
       case ErasureCommand.Erase order -> List.of(take(order, now));
+      case ErasureCommand.ListOpen _ -> erasures.open().limit(MAX_LISTED).toList();
+      case ErasureCommand.Witness word -> {
+        erasures.endings.take(word, erasures.open().toList(), now);
+        yield List.of();
+      }
       case ErasureCommand.ListErasures(long before, int limit) ->
           LongStream.iterate(
                   Math.clamp(before, 1, erasures.lastId() + 1) - 1, id -> id > 0, id -> id - 1)

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage;
-import dev.unpick.core.control.Purges;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +40,11 @@ final class Erasures {
   private static final Control.Author AUTHOR =
       new Control.Author("$unpick", "A resume or a restore has lost orders to erase", "");
 
+  final ErasureEndings endings;
+
   private final StateTable<Long, Order> orders;
   private final StateTable<PartId, Part> parts;
   private final Register<Books> books;
-  private final Register<Long> purges;
 
   /** By partition, the stamps of the orders that are not retired, oldest first. */
   private final Map<Integer, List<Long>> stamps = new HashMap<>();
@@ -55,6 +56,11 @@ final class Erasures {
   private long lookedAt;
   private long horizon;
 
+  /** The orders up to this id are gone. */
+  private long goneThrough;
+
+  private IntPredicate isSilent = _ -> true;
+
   private record PartId(long stamp, int partition) {
     byte[] key() {
       return new Encoder().fixed(stamp).number(partition).toBytes();
@@ -63,7 +69,7 @@ final class Erasures {
 
   /**
    * @param retired the orders up to this id have no keys any more
-   * @param cleared each partition's {@link Lineage.Footing#cleared} at the last purge
+   * @param cleared unused since release 0.7.0, whose restore still reads it
    * @param settled an order up to this stamp is live, retired, or has been asked about as lost
    */
   private record Books(
@@ -85,12 +91,38 @@ final class Erasures {
             Tables.Control.ERASURE_BOOKS,
             Codec.json(Books.class),
             new Books(0, 0, 0, Map.of(), 0));
-    purges = staging.register(Spaces.META, Tables.Meta.PURGES, Codec.NUMBER, 0L);
+    endings = new ErasureEndings(staging);
     live().forEach(this::index);
   }
 
   private Stream<Order> live() {
     return LongStream.rangeClosed(books.get().retired + 1, books.get().last).mapToObj(this::order);
+  }
+
+  /** Those that are not gone, oldest first. */
+  Stream<Order> open() {
+    while (goneThrough < lastId() && endings.isGone(order(goneThrough + 1))) {
+      goneThrough++;
+    }
+    return LongStream.rangeClosed(goneThrough + 1, lastId())
+        .mapToObj(this::order)
+        .filter(it -> !endings.isGone(it));
+  }
+
+  /**
+   * What the running partitions have heard of, where that is not all. Their requests count as
+   * earlier than the other orders. One that is silent hears when it returns.
+   */
+  Map<Integer, Long> lagging() {
+    var lagging = new TreeMap<Integer, Long>();
+    heard.forEach(
+        (partition, footing) -> {
+          long last = Math.max(footing.erasure(), footing.lastErasure());
+          if (last < lastStamp() && !isSilent.test(partition)) {
+            lagging.put(partition, last);
+          }
+        });
+    return lagging;
   }
 
   private void index(Order order) {
@@ -183,15 +215,14 @@ final class Erasures {
   }
 
   long purges() {
-    return purges.get();
+    return endings.purges();
   }
 
-  /** Once a day it deletes the keys that are due, and has files purged if anything has left. */
+  /** Once a day it deletes the keys that are due. */
   void tidy(RepairStore repairs, Reports reports, long now) {
     horizon = repairs.coordinatorState().horizon;
-    if (Purges.at(purges.get(), now) != purges.get()) {
-      purges.set(Purges.at(purges.get(), now));
-    }
+    isSilent = partition -> reports.isSilent(partition, now);
+    endings.tick(now);
     Books old = books.get();
     if (blankingFrom == null) {
       if (horizon == 0
@@ -200,7 +231,7 @@ final class Erasures {
         return;
       }
       lookedAt = now;
-      retiring = live().takeWhile(order -> isDue(order, now)).toList();
+      retiring = live().takeWhile(order -> isDue(order)).toList();
     }
     if (!retiring.isEmpty()) {
       blankingFrom =
@@ -223,11 +254,8 @@ final class Erasures {
         stampsOf(partition).removeFirst();
       }
     }
-    var cleared = new TreeMap<>(old.cleared);
-    heard.forEach((it, footing) -> cleared.compute(it, (_, _) -> nullIfZero(footing.cleared())));
-    if (retired > old.retired || !cleared.equals(old.cleared)) {
-      books.set(new Books(old.last, retired, now, cleared, settled));
-      purges.set(Purges.next(purges.get(), now));
+    if (retired > old.retired) {
+      books.set(new Books(old.last, retired, now, old.cleared, settled));
     }
   }
 
@@ -252,15 +280,11 @@ final class Erasures {
         : verdict;
   }
 
-  private static @Nullable Long nullIfZero(long count) {
-    return count == 0 ? null : count;
-  }
-
-  private boolean isDue(Order order, long now) {
+  private boolean isDue(Order order) {
     // Expired actions are stored for over a day more, and `verify` replays them with their
     // verdicts.
     return order.stamp() + 2 * DAY_MICROS < horizon
-        && order.stamp() + order.backupMicros() + DAY_MICROS < now
+        && !endings.mayBeRepeated(order)
         && order.partitions().stream().allMatch(it -> heard.containsKey(it) && nextFor(it) == null);
   }
 }

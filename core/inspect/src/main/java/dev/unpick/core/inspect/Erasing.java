@@ -3,6 +3,7 @@ package dev.unpick.core.inspect;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.api.ErasureCommand;
+import dev.unpick.model.api.ErasureCommand.Ending;
 import dev.unpick.model.api.ErasureCommand.Order;
 import dev.unpick.model.api.ErasureCommand.Progress;
 import dev.unpick.model.api.Query;
@@ -15,8 +16,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Joins the coordinator's orders to erase with how far the partitions have got, and dates them. */
 record Erasing(Partitions partitions) {
@@ -24,6 +29,9 @@ record Erasing(Partitions partitions) {
 
   /** A day until replicas are asked to purge their files, and a day for that. */
   private static final long PURGE = 2 * DAY;
+
+  /** A date that has passed is moved this far ahead. */
+  private static final long SOON = TimeUnit.HOURS.toMicros(1);
 
   private static final List<String> UNREACHED =
       List.of(
@@ -81,32 +89,75 @@ record Erasing(Partitions partitions) {
 
   List<Erasure> ask(ErasureCommand command) {
     Reply.Erasures reply = partitions.ask(Catalog.COORDINATOR, command, Reply.Erasures.class);
-    List<Integer> concerned =
-        reply.orders().stream().flatMap(it -> it.partitions().stream()).distinct().toList();
-    var query = new Query.ShowErased(reply.orders().stream().map(Order::stamp).toList());
-    Map<Integer, Query.Erased> answers =
-        new Gathering(partitions).askEach(concerned, query, Query.Erased.class);
+    Map<Integer, Query.Erased> answers = progressOf(reply.orders());
     return reply.orders().stream().map(order -> show(order, answers, reply)).toList();
   }
 
+  void witness(Function<List<Long>, ErasureCommand.Witness> word) {
+    List<Order> open =
+        partitions
+            .ask(Catalog.COORDINATOR, new ErasureCommand.ListOpen(), Reply.Erasures.class)
+            .orders();
+    if (!open.isEmpty()) {
+      List<Order> retired = open.stream().filter(it -> it.retiredMicros() != null).toList();
+      Map<Integer, Query.Erased> answers = progressOf(retired);
+      List<Long> cleared =
+          retired.stream().filter(it -> isCleared(it, answers)).map(Order::stamp).toList();
+      var _ = partitions.ask(Catalog.COORDINATOR, word.apply(cleared), Reply.Erasures.class);
+    }
+  }
+
+  private Map<Integer, Query.Erased> progressOf(List<Order> orders) {
+    List<Integer> concerned =
+        orders.stream().flatMap(it -> it.partitions().stream()).distinct().toList();
+    var query = new Query.ShowErased(orders.stream().map(Order::stamp).toList());
+    return new Gathering(partitions).askEach(concerned, query, Query.Erased.class);
+  }
+
+  /** Null if the partition is silent, or has not taken the order. */
+  private static @Nullable Progress partOf(Order order, Query.@Nullable Erased answer) {
+    return answer == null
+        ? null
+        : answer.items().stream()
+            .filter(it -> it.stamp() == order.stamp())
+            .findFirst()
+            .orElse(null);
+  }
+
+  private static boolean isCleared(Order order, Map<Integer, Query.Erased> answers) {
+    return order.retiredMicros() != null
+        && order.partitions().stream()
+            .map(it -> partOf(order, answers.get(it)))
+            .allMatch(it -> it != null && it.clearedMicros() != 0);
+  }
+
   private Erasure show(Order order, Map<Integer, Query.Erased> answers, Reply.Erasures cluster) {
-    var waitingFor = new ArrayList<String>();
+    var waiting = new TreeSet<Integer>();
     var parts = new ArrayList<Progress>();
     for (int partition : order.partitions()) {
-      List<Progress> own =
-          answers.getOrDefault(partition, new Query.Erased(List.of())).items().stream()
-              .filter(it -> it.stamp() == order.stamp())
-              .toList();
-      parts.addAll(own);
-      if (own.isEmpty() || own.getFirst().left() > 0) {
-        waitingFor.add(partitions.catalog.groupName(partition));
+      Progress own = partOf(order, answers.get(partition));
+      Stream.ofNullable(own).forEach(parts::add);
+      if (own == null || own.left() > 0) {
+        waiting.add(partition);
       }
     }
-    boolean isCleared =
-        waitingFor.isEmpty()
-            && order.retiredMicros() != null
-            && parts.stream().allMatch(it -> it.clearedMicros() != 0);
-    long gone = goneMicros(order, parts, waitingFor.isEmpty(), cluster);
+    if (order.retiredMicros() == null) {
+      cluster.heard().entrySet().stream()
+          .filter(it -> it.getValue() < order.stamp())
+          .forEach(it -> waiting.add(it.getKey()));
+    }
+    List<String> waitingFor = waiting.stream().map(partitions.catalog::groupName).toList();
+    boolean isCleared = isCleared(order, answers);
+    Ending ending =
+        cluster.endings().stream()
+            .filter(it -> isCleared && it.stamp() == order.stamp())
+            .findFirst()
+            .orElse(null);
+    boolean isGone = ending != null && ending.goneMicros() != 0;
+    long gone =
+        ending != null && isGone
+            ? ending.goneMicros()
+            : forecast(order, parts, waitingFor.isEmpty(), ending, cluster);
     var unreached = new ArrayList<>(UNREACHED);
     if (isAttached(order)) {
       unreached.add(IN_POSTGRESQL);
@@ -120,12 +171,16 @@ record Erasing(Partitions partitions) {
         order.keys(),
         !waitingFor.isEmpty()
             ? Erasure.State.ERASING
-            : isCleared && gone <= cluster.nowMicros() ? Erasure.State.GONE : Erasure.State.ERASED,
+            : isGone ? Erasure.State.GONE : Erasure.State.ERASED,
         parts.stream().mapToLong(Progress::rows).sum(),
         parts.stream().mapToInt(Progress::rowless).sum(),
         waitingFor,
         gone,
-        isCleared || cluster.overdueMicros() < DAY ? null : cluster.heldBy(),
+        isGone
+            ? null
+            : isCleared
+                ? holderOfFiles(ending, gone, cluster)
+                : cluster.overdueMicros() < DAY ? null : cluster.heldBy(),
         parts.stream().flatMap(it -> it.notes().stream()).toList(),
         unreached,
         List.of());
@@ -135,10 +190,33 @@ record Erasing(Partitions partitions) {
     return order.places().stream().anyMatch(it -> it.contains("."));
   }
 
-  /** It is a forecast until the coordinator and every partition have deleted the keys. */
-  private static long goneMicros(
-      Order order, List<Progress> parts, boolean isErased, Reply.Erasures cluster) {
+  /** Null unless the date is as good as reached. */
+  private static @Nullable String holderOfFiles(
+      @Nullable Ending ending, long date, Reply.Erasures cluster) {
+    if (ending == null || date > cluster.nowMicros() + SOON) {
+      return null;
+    }
+    List<String> silent = cluster.word() == null ? List.of() : cluster.word().silent();
+    return ending.purgedTime() != 0
+        ? "the backup, until it is pruned"
+        : silent.isEmpty()
+            ? "replicas that have yet to rewrite their files, which takes free disk"
+            : "the files of " + String.join(", ", silent);
+  }
+
+  /** When it should be gone. No date makes it so. */
+  private static long forecast(
+      Order order,
+      List<Progress> parts,
+      boolean isErased,
+      @Nullable Ending ending,
+      Reply.Erasures cluster) {
     long now = cluster.nowMicros();
+    long keep = cluster.word() == null ? order.backupMicros() : cluster.word().backupMicros();
+    long inBackup = keep == 0 ? 0 : keep + DAY;
+    if (ending != null && ending.purgedTime() != 0) {
+      return Math.max(ending.purgedTime() + inBackup, now + SOON);
+    }
     long retention = cluster.retentionMicros();
     // Receipts may cite history for a day more. A slice then goes whole, and a sweep may be due.
     long expiry = retention + cluster.overdueMicros() + 2 * DAY + Math.max(DAY, retention / 8);
@@ -146,7 +224,7 @@ record Erasing(Partitions partitions) {
     long deleted =
         order.retiredMicros() != null
             ? order.retiredMicros()
-            : Math.max(now, order.stamp() + Math.max(expiry, order.backupMicros() + 2 * DAY));
+            : Math.max(now, order.stamp() + Math.max(expiry, keep + 2 * DAY));
     for (Progress part : parts) {
       deleted =
           Math.max(
@@ -156,6 +234,6 @@ record Erasing(Partitions partitions) {
                   : Math.max(now, part.lastCopy() + expiry));
     }
     deleted = isErased ? deleted : Math.max(deleted, now + expiry);
-    return deleted + PURGE + (order.backupMicros() == 0 ? 0 : order.backupMicros() + DAY);
+    return Math.max(deleted + PURGE, now + SOON) + inBackup;
   }
 }

@@ -55,6 +55,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -232,7 +233,7 @@ public final class Inspection implements Inspector {
                     pass % SECOND_PASS,
                     new Query.ListItems(key, pass < SECOND_PASS, part),
                     Query.Items.class));
-    return UnseenReaders.addTo(page, partitions);
+    return UnseenReaders.addTo(partitions.erasedReads.hideInMoves(page), partitions);
   }
 
   @Override
@@ -262,6 +263,13 @@ public final class Inspection implements Inspector {
   /** The caller checks that the author is an operator. */
   public Erasure erase(ErasureCommand.Erase order) {
     return new Erasing(partitions).erase(order);
+  }
+
+  /**
+   * Gives the coordinator a word on erased data, given the orders that are cleared, if any is open.
+   */
+  public void witnessErasures(Function<List<Long>, ErasureCommand.Witness> word) {
+    new Erasing(partitions).witness(word);
   }
 
   public ErasureCheck checkErasure(List<String> places, List<String> keys) {

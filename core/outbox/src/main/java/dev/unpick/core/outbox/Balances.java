@@ -1,5 +1,6 @@
 package dev.unpick.core.outbox;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Sum;
@@ -77,9 +78,10 @@ public final class Balances {
   public @Nullable Step erasable(EffectId id) {
     Entry entry = store.get(id);
     boolean isOrdered = reconciler.isOrdered(entry) || entry.stage() == Stage.PARKED;
-    return !isOrdered || entry.isRight() || reconciler.isErased(entry)
+    Run.Effect own = entry.holdsALoan() ? null : entry.held;
+    return !isOrdered || Objects.equals(own, entry.wanted) || reconciler.isErased(entry)
         ? null
-        : step(id, entry.key, entry.subject(), entry.payer(), entry.held, entry.wanted);
+        : step(id, entry.key, entry.subject(), entry.payer(), own, entry.wanted);
   }
 
   private Step step(
@@ -97,6 +99,12 @@ public final class Balances {
           id, inside.endpoint().service(), receiver, subject.kind(), repair, held, right);
     }
     return new Step(id, null, key, subject.kind(), repair, held, right);
+  }
+
+  /** See {@link Transfers#lender}. */
+  public @Nullable ActionId lenderOf(EffectId id) {
+    Entry entry = store.find(id);
+    return entry == null ? null : entry.transfers.lender();
   }
 
   /** The money of an effect that waits for a decision or a step. Null if it does not wait. */

@@ -253,6 +253,11 @@ final class Entry {
     return held != null && isAnothers(heldOperation);
   }
 
+  /** Whether it has yet to take back what its {@link Transfers#lender} had sent. */
+  boolean holdsALoan() {
+    return transfers.lender() != null && holdsAnothers();
+  }
+
   /** Whether the key with this number was made for another effect. */
   boolean isAnothers(int number) {
     String foreign = inherited.get(number);

@@ -37,7 +37,10 @@ final class EntryCodec {
           (out, entry) -> new EntryCodec(entry.id).write(out, entry),
           in -> new EntryCodec(ID.reader().apply(in)).read(in));
 
-  private static final int FORMAT = 8;
+  private static final int FORMAT = 9;
+
+  /** It lacks its lender. */
+  private static final int EIGHTH_FORMAT = 8;
 
   /** It marks guessed keys, lists the goals of lost repairs, and lacks whether it is unheard. */
   private static final int SEVENTH_FORMAT = 7;
@@ -125,6 +128,8 @@ final class EntryCodec {
     out.number(entry.causedBy).optional(entry.claim, Permits.Claim.CODEC.writer());
     out.list(entry.plans, Encoder::number);
     effect(out, entry.transfers.given());
+    out.optional(
+        entry.transfers.lender(), (o, it) -> o.number(it.partition()).position(it.position()));
   }
 
   private Entry read(Decoder in) {
@@ -216,6 +221,9 @@ final class EntryCodec {
     }
     if (taker != null) {
       entry.transfers.awaitTaker(taker, given);
+    }
+    if (format > EIGHTH_FORMAT) {
+      entry.transfers.lentBy(in.optional(i -> new ActionId(i.count(), i.position())));
     }
     return entry;
   }

@@ -43,7 +43,7 @@ final class ErasedEntries {
     return effect == null ? null : blank(effect);
   }
 
-  private static Run.Effect blank(Run.Effect effect) {
+  static Run.Effect blank(Run.Effect effect) {
     return new Run.Effect(effect.name(), effect.kind(), Blanks.ERASED, Blanks.VALUE);
   }
 }

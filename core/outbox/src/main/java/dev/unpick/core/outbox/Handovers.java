@@ -3,6 +3,7 @@ package dev.unpick.core.outbox;
 import dev.unpick.core.outbox.NettingMessage.Handover;
 import dev.unpick.core.outbox.NettingMessage.Match;
 import dev.unpick.core.outbox.Rounds.Round;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import java.util.Collection;
@@ -329,6 +330,8 @@ final class Handovers {
   /** Takes all that the receiver has, or may have, out of an entry. */
   private Entry strip(Entry entry) {
     var holding = new Entry(entry.id);
+    holding.key = entry.key;
+    holding.transfers.lentBy(entry.holdsALoan() ? entry.transfers.lender() : null);
     holding.answer = results.answer(entry);
     if (entry.words.isLeftAlone()) {
       holding.words.ask(Cause.LEFT_BEFORE);
@@ -350,6 +353,10 @@ final class Handovers {
     taker.release = holding.release;
     taker.words.askAs(holding.words);
     copy(holding, taker);
+    ActionId lender = holding.transfers.lender();
+    boolean isAnotherKeys = !holding.key.isEmpty() && !holding.key.equals(taker.key);
+    taker.transfers.lentBy(
+        taker.isRight() ? null : lender == null && isAnotherKeys ? holding.id.action() : lender);
     reconciler.replacedEffects.takenOver(taker);
   }
 

@@ -200,7 +200,8 @@ final class OutboxStore {
     }
   }
 
-  private boolean isErased(Entry entry) {
+  /** Whether what is shown of an entry must leave out its data. */
+  boolean isErased(Entry entry) {
     return !ErasedEntries.isBlank(entry) && mayHaveErasedData.test(entry.key, entry.position());
   }
 

@@ -148,7 +148,7 @@ final class Reconciler {
    * Whether a repair or a person wants a step for it that may not leave, since its key is erased.
    */
   boolean isErased(Entry entry) {
-    return isOrdered(entry) && isOfErasedAction(entry) && !isPosting(entry);
+    return isOrdered(entry) && isOfErasedAction(entry) && !entry.holdsALoan() && !isPosting(entry);
   }
 
   /** Whether its next step is a repair's or a person's, and not a live request's own. */

@@ -4,6 +4,7 @@ import dev.unpick.core.state.QueueSample;
 import dev.unpick.model.Quota;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.view.Backlogs;
+import dev.unpick.model.view.Blanks;
 import java.util.List;
 
 /** Counts the outbox's queues, and looks at the first entries of each. */
@@ -33,7 +34,10 @@ record Sampler(OutboxStore store, Lanes lanes, SteadyClock clock) {
             if (operation != null
                 && operation.failures > 0
                 && failing.since(now - (steadyNow - operation.startedMicros))) {
-              failure = operation.subject.kind() + ": " + operation.note;
+              failure =
+                  operation.subject.kind()
+                      + ": "
+                      + (store.isErased(entry) ? Blanks.ERASED : operation.note);
             }
           }
         }

@@ -1,6 +1,7 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.outbox.Entry.Move;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import java.util.List;
@@ -18,9 +19,22 @@ final class Transfers {
   private record Wait(EffectId taker, Run.@Nullable Effect given) {}
 
   private long repair;
+  private @Nullable ActionId lender;
   private @Nullable Wait wait;
   private List<Move> givers = List.of();
   private Map<String, Move> moves = Map.of();
+
+  /**
+   * The action of another key whose effect it was last handed, to take that back. The effect's data
+   * and its refund are that key's.
+   */
+  @Nullable ActionId lender() {
+    return lender;
+  }
+
+  void lentBy(@Nullable ActionId action) {
+    lender = action;
+  }
 
   /** The one that made its last handover, or 0. */
   long repair() {

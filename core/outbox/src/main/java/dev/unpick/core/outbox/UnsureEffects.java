@@ -18,11 +18,12 @@ record UnsureEffects(String cluster, OutboxStore store, Lanes lanes, Kinds kinds
       Entry entry = store.get(id);
       Run.Effect effect = entry.doubts.isUnsure() && hasWork(entry) ? entry.subject() : null;
       if (effect != null && !isPosting(effect)) {
+        Run.Effect shown = store.isErased(entry) ? ErasedEntries.blank(effect) : effect;
         Operation step = entry.operation;
         String key = step == null ? null : entry.key(cluster, step.number);
         found.add(
             new RestoreStatus.OpenEffect(
-                id, effect.kind(), effect.reference(), effect.payload(), key));
+                id, effect.kind(), shown.reference(), shown.payload(), key));
       }
       quota.spend(entry.chars());
       if (quota.isSpent()) {

@@ -214,6 +214,9 @@ public final class Requests {
       // Records from before 0.5.0 have their keys' quotes.
       first = Repeats.first(parts.history(), request.principal(), asSent, keys.liveAfter(now));
     }
+    if (first == null && task != null && !key.isEmpty() && parts.erased().any()) {
+      first = Repeats.erased(parts, arrival, task);
+    }
     if (first == null) {
       return null;
     }

@@ -37,6 +37,7 @@ import dev.unpick.core.state.Backlog;
 import dev.unpick.core.state.ReadSets;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Query;
@@ -254,6 +255,8 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
           }
         }
         case Frame.Hint hint -> repairs.receive(from, hint, now);
+        case Frame.Fetch fetch when mayBeErased(fetch.row()) -> {} // Its reader asks again.
+        case Frame.Peek peek when mayBeErased(peek.row()) -> {}
         case Frame.Fetch fetch -> reading.serve(from, fetch, now);
         case Frame.Peek peek -> reading.serve(from, peek, now);
         case Frame.Preview preview -> lookAhead.receive(from, preview);
@@ -279,6 +282,11 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
         }
       }
     }
+  }
+
+  /** After a loss, a partition has rows whose erasure it has yet to hear of again. */
+  private boolean mayBeErased(RowRef row) {
+    return parts.loss().awaitsBlocks() || parts.erased().isQueued(row.key());
   }
 
   private void answer(Inquiry inquiry, long now) {

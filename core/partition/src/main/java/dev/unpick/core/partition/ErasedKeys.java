@@ -179,7 +179,8 @@ public final class ErasedKeys {
     if (mandate.erasure() != null && mandate.erasureAfter() == taken.get()) {
       take(mandate.erasure(), lossFoundAt);
     }
-    return mandate.erasure() != null;
+    // After a loss, the coordinator may not yet know which orders this partition is left with.
+    return mandate.erasure() != null || (lossFoundAt != 0 && mandate.erasureAfter() != taken.get());
   }
 
   /** A part with tables waits for the database, which then {@linkplain #name names} its rows. */

@@ -101,8 +101,10 @@ final class Hiding {
   }
 
   private boolean isErased(Query.RowAt read) {
+    // Nothing tells whose an action was that a resume or a restore has lost.
     return read.row().table() == RowRef.ANSWERS
         ? keysAt(read.point()) != null
+            || (evidence.parts.loss().foundAt() != 0 && evidence.anywhere(read.point()) == null)
         : erased.hides(erased.nameOf(read.row()), read.point());
   }
 
@@ -123,6 +125,7 @@ final class Hiding {
         Blanks.blank(node, keys);
       }
       mentionReads(id.position(), pointer);
+      mentionLender(node, pointer);
     }
   }
 
@@ -144,6 +147,17 @@ final class Hiding {
                     shownKey(read.partition(), read.row())))
         .distinct()
         .forEach(mentions::add);
+  }
+
+  /** An effect shows as sent what it has taken over from another key's action. */
+  private void mentionLender(JsonNode item, String pointer) {
+    ActionId lender =
+        item.hasNonNull("sent") && item.path("id").asText().contains(":")
+            ? evidence.outbox.balances().lenderOf(EffectId.parse(item.path("id").asText()))
+            : null;
+    if (lender != null) {
+      mentions.add(new Query.Mention(pointer, Query.RowAt.of(lender), null));
+    }
   }
 
   private String shownKey(int partition, RowRef row) {

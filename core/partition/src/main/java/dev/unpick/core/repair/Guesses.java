@@ -90,7 +90,7 @@ final class Guesses {
     Position position = prediction.position();
     Action created = prediction.created();
     if (created != null) {
-      created = parts.code().place(created);
+      created = parts.erased().placed(parts.code().place(created));
     }
     Action action = created != null ? created : parts.history().live(position);
     if (action == null) {

@@ -334,14 +334,15 @@ public final class Scout {
         int target = catalog.targetOf(call);
         Action created =
             call.create(
-                step.partition(),
-                target,
-                action.position(),
-                action.wallMicros(),
-                action.depthOfCalls(),
-                action.isPosted(),
-                Ancestry.of(call, action),
-                scoutState.predecessor(step.partition(), action.position(), target, call));
+                    step.partition(),
+                    target,
+                    action.position(),
+                    action.wallMicros(),
+                    action.depthOfCalls(),
+                    action.isPosted(),
+                    Ancestry.of(call, action),
+                    scoutState.predecessor(step.partition(), action.position(), target, call))
+                .in(action.rootEra());
         scoutState.add(
             new Signal.Step(
                 target, created.at(executorOf(target).latestVersion(call.handler())), null));

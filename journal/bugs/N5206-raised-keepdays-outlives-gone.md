@@ -1,0 +1,7 @@
+# N5206: After `keepDays` was raised, a restore served an erased customer
+
+- **Found by** an outside check of the operator's tools, by a model, on 0.7.0.
+- **How it showed.** The erasure was `gone` while seven files of the backup had her, and the coordinator had dropped the keys.
+- **Cause.** Both went by the `keepDays` of the time of the order.
+- **Fix.** See [gone on each store's word](../erasure-gone.md).
+- **Test.** `GoneTest.itWaitsForTheBackupToLoseTheOrder_thenForEveryReplica_andThenForTheBackupAgain`.

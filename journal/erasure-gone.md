@@ -1,0 +1,37 @@
+# When an erasure is gone
+
+## The problem
+
+0.7.0 said `gone` once a computed date had passed. The sum repeated the rules of slices, of rewriting and of the backup, and was wrong whenever one of those ran late: after an outage (N4311), with long slices (N4314), or with a raised `keepDays` (N5206). In the last case the coordinator also dropped the keys, and a restore served the customer again.
+
+## The design
+
+Each step waits for the word of whoever has the data. The date is only a forecast.
+
+| Step | On whose word |
+|---|---|
+| A partition clears its marks | Its sweeps', and its store's that no history file is old enough |
+| The coordinator deletes the keys | The backup's, that nothing in it is older than the order |
+| A round of rewriting is asked for | All of the order's partitions', that they have cleared |
+| The time is noted | Every node's, that each of its replicas has finished that round |
+| `gone` | The backup's, that all its snapshots and logs are later than that time |
+
+The node that leads the coordinator collects the words each minute (`node.backup.ErasureWitness`), and the coordinator stores how far each order has got (`ErasureEndings`).
+
+| Option | Why not |
+|---|---|
+| Add terms to the sum | Each new cause of delay would be another bug |
+| Ask the nodes whenever an erasure is shown | `gone` would come and go with every node that is down or refilled, and with each later round |
+| Have each replica name its oldest file | RocksDB's files have no useful age. A finished round says more |
+
+A round counts 24 hours, each with a log entry, so that idle groups take snapshots. It used to count by the date, and so skipped them after an outage. It now counts the hours in which the cluster runs.
+
+## What it costs
+
+An erasure that 0.7.0 had called `gone` is `erased` after the upgrade, until the replicas and the backup have vouched for it. That takes one round of rewriting, and `keepDays`.
+
+## Left
+
+- The leader's store speaks for its followers' history files. Replicas cut slices at the same places, but one that is late in closing a slice may keep it a little longer.
+- If a repair goes over another key's action that had read her row, its draft has the values until that repair expires. Only her own partitions hold the date back.
+- No test makes each table say how it forgets. A list of names beside `Tables` would have proved nothing, and there was no time to fill every table with a marker.
