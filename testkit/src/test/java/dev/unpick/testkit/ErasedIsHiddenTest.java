@@ -203,7 +203,7 @@ class ErasedIsHiddenTest {
   private void read(String task, String order) {
     Receipt receipt = unpick.as("agent").readRow(ORDERS, order).receipt();
     var read = new ReadSetCommand.Read(receipt, unpick.cluster().timeline().now(), 0);
-    for (Group group : unpick.cluster().partitions()) {
+    for (Group group : unpick.cluster().groups()) {
       unpick.cluster().call(group, new ReadSetCommand.AddRead(task, read, List.of()));
     }
   }

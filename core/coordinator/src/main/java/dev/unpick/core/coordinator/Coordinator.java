@@ -322,7 +322,9 @@ public final class Coordinator implements Machine {
   }
 
   @Override
-  public void tick(long now) {}
+  public void tick(long now) {
+    readSets.tick(now);
+  }
 
   @Override
   public boolean work(long now) {
