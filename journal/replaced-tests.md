@@ -632,3 +632,4 @@ The model that changed these wrote the entries, so another has yet to check them
 | `SumsAreExact` | Once a release has been lost, a repair that shows `XXX` need not show the true sum | **Weaker** for those repairs, as the manual is. One that shows nothing still fails |
 | `EffectReviewsTest.stepsAreSearchedOnlyForWhatIsReleased…` | It demanded that a search is dropped for a later epoch. It now demands that the search ends, and that the next is for the latest | The old demand was N4508 |
 | `WhatRepairsLeaveTest` (two cases), `FenceTest.slowOldHistoryFencesNoReader…` | Their repairs are slowed by a held partition, and by slower jobs | A scout now ends the old rings before the request is made. No assertion changes |
+| `SumsAreExact`, for counters | `CountersMoveAsShown` replaces it, and compares each counter in history with the repair and without | The old check made the same wrong sum as the engine (N4006). A row that a live write set while the repair was applied may count either way |

@@ -163,6 +163,7 @@ final class Simulation {
                 new OnlyPublishedPatchesHold(replicas, repairs),
                 new RelapsesAreCounted(replicas, repairs),
                 new SumsAreExact(application, replicas, rollout),
+                new CountersMoveAsShown(application.catalog(), replicas, repairs),
                 new MoneyStartsFromTheLedger(application, replicas, repairs, losses),
                 rollout,
                 replay,

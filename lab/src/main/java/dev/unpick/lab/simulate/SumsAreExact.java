@@ -2,19 +2,16 @@ package dev.unpick.lab.simulate;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.history.Holdings;
-import dev.unpick.model.Cells;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Amount;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Sum;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,8 +19,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A repair's sums of money and of counters are those of its revisions, and keep to its limit.
- * {@link MoneyStartsFromTheLedger} checks the stored amounts from which its money starts.
+ * A repair's sums of money are those of its revisions, and keep to its limit. {@link
+ * MoneyStartsFromTheLedger} checks the stored amounts from which its money starts.
  */
 record SumsAreExact(Application application, Replicas replicas, Rollout rollout)
     implements Checker {
@@ -33,7 +30,6 @@ record SumsAreExact(Application application, Replicas replicas, Rollout rollout)
   @Override
   public void repairDone(RepairView repair) {
     var money = new ArrayList<Sum>();
-    var counters = new ArrayList<Sum>();
     List<Long> epochs =
         repair.partitions().stream().map(RepairView.Share::epoch).distinct().toList();
     for (Store store : replicas.stores()) {
@@ -47,18 +43,9 @@ record SumsAreExact(Application application, Replicas replicas, Rollout rollout)
                   Run after = action.revisions().get(last).run();
                   var holdings = Holdings.ofClosedEpochs(store, epochs, action.action().position());
                   money.add(change(postings(held(before, holdings)), postings(after.effects())));
-                  counters.add(change(adds(before), adds(after)));
                 }
               });
     }
-    Sum counted =
-        total(
-            repair.partitions().stream()
-                .flatMap(share -> share.tally().counters().values().stream())
-                .toList());
-    require(
-        counted.equals(total(counters)),
-        () -> "Its counters changed by " + total(counters) + ": " + repair);
     // A worth whose code is lost cannot be worked out. It must then be shown as that.
     boolean isUnknown =
         rollout.hasEverLostARelease() && repair.money().containsKey(Amount.UNKNOWN.currency());
@@ -93,18 +80,6 @@ record SumsAreExact(Application application, Replicas replicas, Rollout rollout)
                         effect.reference(),
                         Json.read(effect.payload(), JsonNode.class).path("key")),
                 effect -> Json.read(effect.payload(), JsonNode.class).path("amount").asLong()));
-  }
-
-  private static Map<Object, Long> adds(Run run) {
-    var adds = new HashMap<Object, Long>();
-    for (Write write : run.writes()) {
-      for (int cell = 1; cell < write.values().width() && !write.dormant(); cell++) {
-        if (Cells.has(write.addMask(), cell)) {
-          adds.put(List.of(write.row(), cell), write.values().get(cell).count());
-        }
-      }
-    }
-    return adds;
   }
 
   private static Sum change(Map<Object, Long> before, Map<Object, Long> after) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param wouldSucceed refused requests that would now have succeeded
  * @param relapses actions in doubt that go back to a value which had been put right
  * @param money by currency, the changes to what outside effects are worth
- * @param counters by field, the changes to what actions add
+ * @param counters by field, how far each row's counter moves
  */
 public record Tally(
     Map<String, Actions> actions,

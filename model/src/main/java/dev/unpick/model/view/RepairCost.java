@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  * The money that a plan or a repair is about. Amounts are in whole units of their currency.
  *
  * @param largest the greatest changes in each currency
- * @param counters by field, the changes to what actions add
+ * @param counters by field, how far each row's counter moves
  * @param undecidedIsWhole false if more hangs on decisions or results than could be searched
  * @param waiting by currency, the money of its effects that a release would let go
  * @param freed earlier repairs' effects that wait for decisions which a plan ends, and that it does

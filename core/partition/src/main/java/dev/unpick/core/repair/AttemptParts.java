@@ -127,8 +127,7 @@ final class AttemptParts {
             jobs,
             keys,
             new Collisions(parts.history(), queue.used(), rulings, drafts),
-            new Rebaser(
-                parts.history(), drafts, keys, queue, notices, messenger, findings, tallies));
+            new Rebaser(parts.history(), drafts, keys, queue, notices, messenger));
     var losses = new LossScan(parts, space, rulings, queue, messenger, notices, host);
     var trail = new OrderTrail(parts.settings(), staging, number, drafts, messenger);
     var recheck =

@@ -91,12 +91,12 @@ final class Findings {
     queue.used().add(visits.uses());
   }
 
-  void count(CounterChanges changes) {
+  private void count(CounterChanges changes) {
     changes
         .sums()
         .forEach(
             (counter, sum) ->
-                tallies.countAdds(parts.service().cellName(counter.table(), counter.cell()), sum));
+                tallies.countMove(parts.service().cellName(counter.table(), counter.cell()), sum));
   }
 
   /** For a job's thread: reads what taking its findings will. */

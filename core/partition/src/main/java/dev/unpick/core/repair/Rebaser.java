@@ -1,14 +1,12 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.history.History;
-import dev.unpick.core.replay.CounterChanges;
 import dev.unpick.core.replay.Message;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
-import dev.unpick.model.history.Run;
 import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.StoredAction;
 import java.util.Objects;
@@ -24,9 +22,7 @@ record Rebaser(
     OpenKeys keys,
     RepairQueue queue,
     Notices notices,
-    Messenger messenger,
-    Findings findings,
-    Tallies tallies) {
+    Messenger messenger) {
 
   /** An epoch has judged an action. Before a position, that has had no {@link Collisions}. */
   void take(long epoch, Position position, Position settled) {
@@ -53,13 +49,6 @@ record Rebaser(
     if (after.action().origin() instanceof Origin.Called call
         && (before == null || !Objects.equals(before.offered(), after.offered()))) {
       messenger.send(call.source(), new Message.Resend(call.parent(), call.index()));
-    }
-    Revised own = drafts.get(after.action().position());
-    if (own != null) {
-      findings.count(
-          CounterChanges.ofRebasing(
-              own.latest(), before == null ? Run.CANCELLED : before.current(), after.current()));
-      tallies.flush();
     }
   }
 }

@@ -75,7 +75,7 @@ final class Tallies {
     money.merge(currency, more, Sum::plus);
   }
 
-  void countAdds(String field, Sum more) {
+  void countMove(String field, Sum more) {
     counters.merge(field, more, Sum::plus);
   }
 

@@ -44,6 +44,7 @@ public final class KeyReplay {
       visits++;
     }
     spread.flush();
+    bench.visits.counters().recount(draft);
     return visits;
   }
 

@@ -213,6 +213,8 @@ final class Redraft {
     var next = new DraftEntry(address, flags, steps);
     next = next.isEmpty() && !next.is(DraftEntry.REBASED) ? null : next;
     if (!Objects.equals(next, visited.old())) {
+      bench.visits.counters().beforeChange(view.draft, visited.steps(), setting.schema());
+      bench.visits.counters().beforeChange(view.draft, steps, setting.schema());
       long weight = view.draft.weight();
       view.draft.put(position, next);
       bench.drafted(view.draft.weight() - weight);
@@ -234,8 +236,6 @@ final class Redraft {
             : waits ? Listings.WAITING : 0;
     listing |= previews && !waits ? Listings.PREVIEWS : 0;
     bench.visits.redrafted(stored, was, imaged, listing, address);
-    bench.visits.counters().count(published, was, true);
-    bench.visits.counters().count(published, imaged, false);
     boolean hadEffects = was != null && (visit.rebased() || !was.run().effects().isEmpty());
     if (postings.length > 0 || previews || hadEffects || hasEffects()) {
       bench.spend(run.outputChars() + published.outputChars());
