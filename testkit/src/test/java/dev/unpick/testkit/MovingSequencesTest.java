@@ -87,4 +87,23 @@ final class MovingSequencesTest {
 
     assertThat(lines).hasSize(6).doesNotHaveDuplicates();
   }
+
+  @Test
+  void aSequenceThatIsNotInUseSkipsNothingAtAFailoverAmidThem() {
+    unpick.as("ann").call(order, new Order("front", "quiet"));
+    unpick.advance(Duration.ofSeconds(7));
+    for (int count = 0; count < 2; count++) {
+      shop.restart();
+      unpick.as("ann").call(order, new Order("front", "id"));
+    }
+    unpick.as("ann").call(order, new Order("front", "id"));
+    shop.restart();
+
+    unpick.as("ann").call(order, new Order("front", "quiet"));
+
+    assertThat(lines)
+        .filteredOn(it -> it.sequence().equals("lines/quiet"))
+        .extracting(Run.Serial::number)
+        .containsExactly(1L, 2L, 3L, 4L);
+  }
 }

@@ -20,7 +20,7 @@ final class SerialReserve {
 
   private static final int REPLAY_LEAD = 8;
 
-  /** Its ceiling holds for every sequence that is below it. */
+  /** Its ceiling holds for every sequence that has yet to begin. */
   static final String ANY = "\0any";
 
   private final Staging staging;
@@ -85,11 +85,7 @@ final class SerialReserve {
     }
   }
 
-  boolean has(String sequence) {
-    return leases.containsKey(sequence);
-  }
-
-  /** Gives a sequence what is set aside for any, if that reaches a count. */
+  /** Gives a new sequence what is set aside for any, if that reaches a count. */
   boolean takeFromAny(String sequence, long count) {
     Lease any = leases.get(ANY);
     if (any == null || any.committed < count) {

@@ -163,12 +163,14 @@ public final class Serials {
     if (count + numbers <= reserve.limit(sequence)) {
       return true;
     }
+    boolean isNew = issued.get(sequence) == null;
     issued.put(sequence, count);
-    if (reserve.takeFromAny(sequence, count + numbers)) {
+    if (isNew && reserve.takeFromAny(sequence, count + numbers)) {
       return true;
     }
-    if (hasWaited && !reserve.has(sequence) && count == floor()) {
-      least.set(count);
+    if (isNew && hasWaited) {
+      // From now on the ceiling is this leader's own, and no longer says where new sequences begin.
+      issued.put(SerialReserve.ANY, count);
       reserve.raiseAny(count + numbers);
     }
     reserve.raise(sequence, count, numbers);
@@ -327,11 +329,14 @@ public final class Serials {
   }
 
   private long count(String sequence) {
-    long stored = Objects.requireNonNullElse(issued.get(sequence), 0L);
-    return Math.max(Math.max(floor(), reserve.inherited(sequence)), stored);
+    Long stored = issued.get(sequence);
+    long own = stored == null ? countOfNew() : stored;
+    return Math.max(Math.max(least.get(), reserve.inherited(sequence)), own);
   }
 
-  private long floor() {
-    return Math.max(least.get(), reserve.inherited(SerialReserve.ANY));
+  /** An earlier leader may have begun any sequence that has no count here. */
+  private long countOfNew() {
+    long stored = Objects.requireNonNullElse(issued.get(SerialReserve.ANY), 0L);
+    return Math.max(stored, reserve.inherited(SerialReserve.ANY));
   }
 }
