@@ -7,7 +7,9 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Holdings;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Query;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.SearchStep;
 import dev.unpick.model.api.Sum;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.DecisionOrder;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -364,5 +367,48 @@ final class MoneyTest {
     assertThat(shop.operator.cost(later.id()).kinds().getFirst().unfinished().net())
         .isEqualByComparingTo("-10");
     assertThat(refunds().left().net()).isEqualByComparingTo("-90");
+  }
+
+  @Test
+  void aCounterMovesAsFarAsItsValueDoes_alsoIfItWasSetOrDeleted() {
+    for (String customer : List.of("added", "set", "deleted", "overwritten")) {
+      unpick.as("clerk").call(shop.credit, new Refunds.Amount(customer, 5000));
+    }
+    unpick.as("bot").call(shop.credit, new Refunds.Amount("added", 100));
+    unpick.as("bot").set(shop.owed, "set", 4000L);
+    unpick.as("bot").delete(shop.owed.table(), "deleted");
+    unpick.as("bot").call(shop.credit, new Refunds.Amount("overwritten", 7));
+    unpick.as("clerk").set(shop.owed, "overwritten", 1L);
+
+    RepairView plan = unpick.plan("bot");
+
+    var moves = Map.of("payments.account.owed", sum("5900", "6100"));
+    assertThat(shop.operator.cost(plan.id()).counters()).isEqualTo(moves);
+    unpick.apply(plan);
+    assertThat(shop.operator.cost(plan.id()).counters()).isEqualTo(moves);
+  }
+
+  @Test
+  void sumsThatHaveBegunAreNotEndedForLaterAskers_unlessTheirOwnHaveGone() {
+    shop.overpay("ann");
+    unpick.revoke("bot");
+    List<Long> begun = Stream.generate(() -> search(0, 0).search()).limit(4).toList();
+
+    assertThatThrownBy(() -> shop.operator.cost(1)).hasMessageContaining("sums for others");
+
+    assertThat(begun).allMatch(id -> search(id, 1).result().state() != SearchStep.State.LOST);
+    unpick.advance(Duration.ofMinutes(1));
+    assertThat(refunds().undecided().gross()).isEqualByComparingTo("110");
+  }
+
+  private Query.Dependents search(long id, int step) {
+    var query =
+        new Query.SumDependents(
+            new Query.Repair(1, false),
+            Query.SumDependents.From.OPEN_DECISIONS,
+            id,
+            new SearchStep(step, List.of()));
+    MemoryCluster cluster = unpick.cluster();
+    return (Query.Dependents) cluster.call(cluster.partitionOf("returns", "ann"), query);
   }
 }

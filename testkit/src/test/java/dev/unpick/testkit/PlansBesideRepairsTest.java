@@ -92,4 +92,18 @@ class PlansBesideRepairsTest extends SlowRepair {
     cluster.timeline().runFor(Duration.ofMillis(10));
     return planned;
   }
+
+  @Test
+  void amendmentsThatWereCutShortHoldUpNoRepairAndNoPlan() {
+    for (long price = 0; price < 8; price++) {
+      var undo = Ruling.Verdict.cancel(unpick.as("ann").set(PRICE, "jam", price).action());
+      unpick.order(new Control.Amend(unpick.author(), null, List.of(undo), true));
+    }
+
+    for (int number = 0; number < 4; number++) {
+      assertThat(after(unpick.startRevoking("agent" + number)).state())
+          .isEqualTo(RepairView.State.DONE);
+    }
+    assertThat(unpick.plan("another").state()).isEqualTo(RepairView.State.PLANNED);
+  }
 }

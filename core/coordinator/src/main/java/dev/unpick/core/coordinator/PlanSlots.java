@@ -79,6 +79,9 @@ final class PlanSlots {
   }
 
   private Claim claimOf(Repair plan) {
+    if (plan.incomplete) {
+      return Claim.NONE; // It cannot get ready, and so would never give its place up.
+    }
     Use use = uses.get(plan.id);
     boolean wanted = use == null || use.wanted;
     if (plan.attempt == null) {

@@ -59,7 +59,7 @@ final class Scheduler {
     } else if (next.phase() == Phase.QUEUED) {
       repairStore.attempts().keepDrafts(next::equals);
       repairStore.attempts().start(next);
-      if (!plans().isEmpty()) {
+      if (!wholePlans().isEmpty()) {
         plansTurn.get().overtaken();
         plansTurn.set(plansTurn.get());
       }
@@ -74,7 +74,7 @@ final class Scheduler {
   /** Ends the plans' turn once they have been ready for a moment, or have had their time. */
   void timePlans(Predicate<Repair> isReady, long now) {
     if (isPlansTurn()) {
-      List<Repair> plans = plans();
+      List<Repair> plans = wholePlans();
       long lastWaiting = repairStore.coordinatorState().lastOrder + repairStore.approved().size();
       if (plansTurn
           .get()
@@ -100,5 +100,10 @@ final class Scheduler {
   /** The unapproved repairs that are drafted whenever none is publishing. */
   private List<Repair> plans() {
     return slots.choose(_ -> true);
+  }
+
+  /** No repair waits for a plan that lacks some of its amendments, since that cannot get ready. */
+  private List<Repair> wholePlans() {
+    return plans().stream().filter(it -> !it.incomplete).toList();
   }
 }

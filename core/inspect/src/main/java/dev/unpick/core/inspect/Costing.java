@@ -159,8 +159,12 @@ final class Costing {
             List.copyOf(last.keySet()),
             each -> new Query.SumDependents(repair, from, idIn.applyAsLong(each), null)));
     if (search.isLost()) {
+      boolean wasTurnedAway = last.values().stream().anyMatch(it -> it.search() == 0);
       throw new Refusal(
-          Problem.UNAVAILABLE, "A leader changed while the sums were made. Ask again");
+          Problem.UNAVAILABLE,
+          wasTurnedAway
+              ? "A partition is making as many sums for others as it can. Ask again shortly"
+              : "A leader changed while the sums were made. Ask again");
     }
     last.values().forEach(answer -> kinds.addAll(answer.kinds()));
     isWhole &= !search.isFull();

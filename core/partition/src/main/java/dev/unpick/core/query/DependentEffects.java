@@ -27,13 +27,17 @@ import java.util.TreeSet;
 
 /** This leader's searches for the outside effects that hang on a part of a repair. */
 final class DependentEffects {
-  /** One more ends the oldest, whose asker may have gone. */
+  /** One more is turned away, so that those which have begun get to their end. */
   private static final int MOST_SEARCHES = 4;
+
+  /** With no step for so long, a search's asker may have gone, and it gives way to another. */
+  private static final long ABANDONED_MICROS = 30_000_000;
 
   private static final class Search {
     final DependentSearch dependents;
     List<RepairCost.OfKind> found = new ArrayList<>();
     RepairView.Total total = RepairView.Total.NONE;
+    long steppedAt;
     private final Evidence evidence;
     private final Query.Repair repair;
 
@@ -133,22 +137,27 @@ final class DependentEffects {
       searches.remove(id);
       return new Reply.Accepted();
     }
-    if (id == 0) {
+    if (id == 0 && hasRoom(evidence.now)) {
       // Times keep it apart from the searches of earlier leaders.
       lastId = Math.max(lastId + 1, evidence.now);
       id = lastId;
       searches.put(id, new Search(evidence, query.repair(), query.from()));
-      if (searches.size() > MOST_SEARCHES) {
-        searches.pollFirstEntry();
-      }
     }
     Search search = searches.get(id);
     if (search == null) {
       return new Query.Dependents(id, step.lost(), List.of(), RepairView.Total.NONE);
     }
+    search.steppedAt = evidence.now;
     SearchStep.Result result = search.dependents.take(step);
     List<RepairCost.OfKind> sums = RepairCost.addUp(search.found);
     search.found = new ArrayList<>(sums);
     return new Query.Dependents(id, result, sums, search.total);
+  }
+
+  private boolean hasRoom(long now) {
+    if (searches.size() == MOST_SEARCHES) {
+      searches.values().removeIf(it -> Math.abs(now - it.steppedAt) > ABANDONED_MICROS);
+    }
+    return searches.size() < MOST_SEARCHES;
   }
 }
