@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import java.util.ArrayDeque;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The commands that wait for one leader. Orders go first. Principals then take turns, each for the
  * same time, so one that sends much waits behind itself. Requests that mix principals share one
  * turn, and keep their order, except that a throttled principal's commands are taken out of them.
- * Its {@link Inbox} guards it.
+ * Postings have a turn of their own. Its {@link Inbox} guards it.
  */
 final class FairQueue {
   static final int MAX_COMMANDS = 16_384;
@@ -108,6 +109,10 @@ final class FairQueue {
     var refused = new ArrayList<Taken>(0);
     if (request.isOrder()) {
       add(orders, new Part(request, null), refused);
+      return refused;
+    }
+    if (request.isPostings()) {
+      add(Caller.EFFECTS.principal(), new Part(request, null), now, refused);
       return refused;
     }
     String sole = request.principal(0);

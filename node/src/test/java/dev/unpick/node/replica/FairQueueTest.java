@@ -48,6 +48,17 @@ final class FairQueueTest {
   }
 
   @Test
+  void theyDoNotWaitBehindPostings() {
+    var posting = new Command.Invoke(Caller.EFFECTS, "", "post", "{}", List.of());
+    for (int count = 0; count < 6; count++) {
+      queue.add(new Request(List.of(posting), ReplySink.NONE, node.now), node.now);
+    }
+    add("cd");
+
+    assertThat(serve(TURN_NANOS)).isEqualTo("!c!d!!!!");
+  }
+
+  @Test
   void aFullQueueRefusesTheHeavyPrincipalAndTakesTheOthers() {
     assertThat(add("b".repeat(FairQueue.MAX_COMMANDS))).isEmpty();
     assertThat(add("bb")).hasSize(2).allMatch(FairQueueTest::isOverloaded);

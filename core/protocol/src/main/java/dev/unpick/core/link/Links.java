@@ -227,18 +227,22 @@ public final class Links<M> {
 
   /** Stores what is new, and posts what is due. Call it before each seal. */
   public void flush(long now) {
-    flush(now, Long.MAX_VALUE);
+    flush(now, staging.packetBytes());
   }
 
-  /** The same, with about a number of bytes on their way to all peers together. */
+  /**
+   * The same, with about a number of bytes on their way to all peers together. Those that have a
+   * backlog share them evenly, and each may always have one packet.
+   */
   public void flush(long now, long bytes) {
-    long each = Math.clamp(bytes / Math.max(1, peers.get().size()), 1, QuotaMeter.LIMIT);
+    store();
+    long behind = active.values().stream().filter(peer -> peer.sealed > peer.acknowledged).count();
+    long each = Math.clamp(bytes / Math.max(1, behind), 1, QuotaMeter.LIMIT);
     active.forEach((number, peer) -> flush(number, peer, each, now));
     active.values().removeIf(peer -> peer.sealed <= peer.acknowledged);
   }
 
   private void flush(int to, Peer peer, long bytes, long now) {
-    seal(to, peer);
     if (peer.owedAck) {
       post.send(to, new Frame.Ack(epoch, peer.received));
       peer.owedAck = false;

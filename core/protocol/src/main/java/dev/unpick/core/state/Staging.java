@@ -27,6 +27,9 @@ public final class Staging {
 
   private static final int FILTER_PART = 16;
 
+  private static final int PACKETS_PART = 8;
+  private static final long LEAST_PACKET_BYTES = 64 << 10;
+
   /** While nothing is loaded or changed, the caches are looked at only this often. */
   private static final int IDLE_SEALS = 32;
 
@@ -311,6 +314,11 @@ public final class Staging {
     }
     heldAtTrim = heldBytes;
     sealsSinceTrim = 0;
+  }
+
+  /** What each of a leader's links may have on its way to all peers together. */
+  public long packetBytes() {
+    return Math.max(memory.getAsLong() / PACKETS_PART, LEAST_PACKET_BYTES);
   }
 
   /** The most that one table's {@link KeyFilter} may grow by. */

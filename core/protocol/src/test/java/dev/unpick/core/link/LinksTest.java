@@ -2,6 +2,8 @@ package dev.unpick.core.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.Output;
+import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.MemoryStore;
@@ -31,6 +33,30 @@ final class LinksTest {
     assertThat(arrive(3, 2, 3, 5)).isEmpty();
     assertThat(arrive(1)).containsExactly(1L, 2L, 3L);
     assertThat(arrive(2, 4, 1)).containsExactly(4L, 5L);
+  }
+
+  @Test
+  void backlogsForManyPeersLeaveWithinTheLeadersMemory_andEachPeerGetsSome() {
+    int memory = 8 << 20;
+    int peers = 24;
+    var post = new Outputs(1);
+    var large =
+        new Links<>(
+            new Staging(new MemoryStore(), 1, 4, () -> memory),
+            Spaces.PACKETS,
+            0,
+            post,
+            Codec.BYTES);
+    for (int call = 0; call < peers * 100; call++) {
+      large.send(2 + call % peers, new byte[10_000]);
+    }
+
+    large.flush(0);
+    post.stamp(_ -> new Envelope.Stamps(Stamp.NONE, 0, List.of(), Stamp.NONE, Stamp.NONE));
+
+    List<Output.Send> sent = post.drain(null).outputs().stream().map(Output.Send.class::cast).toList();
+    assertThat(sent.stream().mapToInt(it -> it.message().length).sum()).isLessThan(memory / 4);
+    assertThat(sent.stream().map(Output.Send::group).distinct()).hasSize(peers);
   }
 
   @Test
