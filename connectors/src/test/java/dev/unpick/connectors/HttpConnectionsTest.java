@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.testsupport.KnownBug;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -14,9 +15,11 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -140,17 +143,47 @@ class HttpConnectionsTest {
     }
   }
 
+  @Test
+  void aLiveChargeDoesNotWaitBehindAllOfARepairsVoids() throws Exception {
+    var arrived = new LinkedBlockingQueue<String>();
+    var mayAnswer = new Semaphore(0);
+    Play play =
+        socket -> {
+          arrived.add(head(socket));
+          mayAnswer.acquireUninterruptibly();
+        };
+    try (var connectors =
+        Connectors.open(
+            Map.of("out", serve("http", 60, play)), Map.of(), InstantSource.fixed(Sender.NOW))) {
+      for (int i = 0; i < 1000; i++) {
+        connectors.dispatch(attempt(Attempt.Verb.VOID, "pay", "void" + i, 1), _ -> {});
+      }
+      var before = new ArrayList<>(List.of(arrived.take()));
+      connectors.dispatch(attempt(Attempt.Verb.SEND, "pay", "today", 1), _ -> {});
+      mayAnswer.release(1001);
+      while (!before.getLast().contains("today")) {
+        before.add(arrived.take());
+      }
+
+      KnownBug.stillBreaks(() -> assertThat(before).hasSizeLessThan(200));
+    }
+  }
+
   private static Attempt lookUp(String kind, String key, int number) {
+    return attempt(Attempt.Verb.LOOK_UP, kind, key, number);
+  }
+
+  private static Attempt attempt(Attempt.Verb verb, String kind, String key, int number) {
     return new Attempt(
         EffectId.parse("1-5:it"),
         number,
-        Attempt.Verb.LOOK_UP,
+        verb,
         new Attempt.Outside("out"),
         kind,
         key,
         "ann",
         "{}",
-        List.of(),
+        verb == Attempt.Verb.VOID ? List.of("sent") : List.of(),
         Sender.NOW.plusSeconds(60).toEpochMilli() * 1000);
   }
 }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.node.replica.Balancer.Load;
 import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.testsupport.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,26 @@ class BalancerTest {
     assertThat(roundsWhilePaused("lost", "a")).isEqualTo(2);
     assertThat(roundsWhilePaused("b", "a")).isEqualTo(Balancer.RELIEF_ROUNDS + 1);
     assertThat(roundsWhilePaused("b", "a", "c")).isEqualTo(2);
+  }
+
+  /** The third would take writes that the other two have to store, until they have no byte left. */
+  @Test
+  void twoFullDisksOfThreeLeaveTheLeadWithOneThatRefusesWrites() {
+    var balancer = new Balancer(new HandBacks(_ -> false));
+    ReplicaStatus own = status("b", State.LEADER, "The disk of b has under 256 MiB free");
+    List<ReplicaStatus> all =
+        List.of(
+            status("a", State.FOLLOWER, null),
+            own,
+            status("c", State.FOLLOWER, "The disk of c has under 256 MiB free"));
+
+    List<String> successors =
+        Stream.generate(() -> balancer.successor(own, "b", all, Load.BUSY))
+            .limit(10)
+            .flatMap(Optional::stream)
+            .toList();
+
+    KnownBug.stillBreaks(() -> assertThat(successors).isEmpty());
   }
 
   private static int roundsWhilePaused(String preferred, String... fellows) {

@@ -1,6 +1,7 @@
 package dev.unpick.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
@@ -10,6 +11,7 @@ import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.store.Batch;
 import dev.unpick.node.transport.ReplySink;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +47,48 @@ final class MachineDriverTest {
     }
 
     assertThat(taken).containsExactly(1, 4);
+  }
+
+  @Test
+  void aFullDiskAlsoStopsARepairFromDrafting() {
+    inbox.open();
+    long now = System.nanoTime();
+    MachineDriver driver = driver(new BatchTimer(now, new NodeLoad(1, 0, now)));
+    var slices = new AtomicInteger();
+    machine.slice = slices::incrementAndGet;
+    shortage = "The disk is full";
+
+    driver.jobFinished();
+    driver.step();
+
+    KnownBug.stillBreaks(() -> assertThat(slices).hasValue(0));
+  }
+
+  @Test
+  void aSliceOfSlowCallsIsToldToEndWhileAWriteWaits() {
+    inbox.open();
+    long now = System.nanoTime();
+    MachineDriver driver = driver(new BatchTimer(now, new NodeLoad(1, 0, now)));
+    var told = new ArrayList<Boolean>();
+    machine.slice =
+        () -> {
+          var _ = inbox.submit(List.of(new Command.Get("t", "k", List.of())), ReplySink.NONE);
+          spin(Duration.ofMillis(200));
+          told.add(driver.isOvertime());
+        };
+
+    driver.jobFinished();
+    driver.step();
+
+    assumeThat(Duration.ofNanos(System.nanoTime() - now)).isLessThan(Duration.ofSeconds(2));
+    assertThat(told).hasSize(1);
+    KnownBug.stillBreaks(() -> assertThat(told).containsExactly(true));
+  }
+
+  private static void spin(Duration time) {
+    for (long start = System.nanoTime(); System.nanoTime() - start < time.toNanos(); ) {
+      Thread.onSpinWait();
+    }
   }
 
   @Test
@@ -135,6 +180,7 @@ final class MachineDriverTest {
   private static final class Recorder implements Machine {
     final StringBuilder inputs = new StringBuilder();
     Duration messageTime = Duration.ZERO;
+    Runnable slice = () -> {};
     boolean isDrainDue;
 
     @Override
@@ -150,9 +196,7 @@ final class MachineDriverTest {
     @Override
     public void receive(byte[] message, long now) {
       inputs.append('m');
-      for (long start = System.nanoTime(); System.nanoTime() - start < messageTime.toNanos(); ) {
-        Thread.onSpinWait();
-      }
+      spin(messageTime);
     }
 
     @Override
@@ -160,6 +204,7 @@ final class MachineDriverTest {
 
     @Override
     public boolean work(long now) {
+      slice.run();
       return false;
     }
 

@@ -10,6 +10,7 @@ import dev.unpick.model.topology.Declaration;
 import dev.unpick.model.topology.Member;
 import dev.unpick.model.topology.PlacementRule;
 import dev.unpick.model.topology.Safeguards;
+import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -183,6 +184,24 @@ class ReplicaPlannerTest {
     cluster.run(LONG);
     assertThat(cluster.replicasOn("n0")).isEqualTo(8);
     assertThat(cluster.orders).isEqualTo(2);
+  }
+
+  @Test
+  void healingLeavesEachDiskItsReserve() {
+    var cluster = new ModelCluster(even(4, 1, 16), 1);
+    cluster.groups.forEach(group -> group.bytes = 100 << 20);
+    List<String> sound = List.of("n1", "n2", "n3");
+    sound.forEach(
+        node -> cluster.diskBytes.put(node, cluster.replicasOn(node) * (100 << 20) + (360 << 20)));
+
+    cluster.kill("n0");
+    cluster.run(LONG);
+
+    assertThat(cluster.orders).isPositive();
+    KnownBug.stillBreaks(
+        () ->
+            assertThat(sound.stream().map(cluster::diskOf))
+                .allMatch(disk -> disk.freeBytes() > disk.totalBytes() / 20));
   }
 
   @Test

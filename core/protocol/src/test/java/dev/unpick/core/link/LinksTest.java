@@ -54,7 +54,8 @@ final class LinksTest {
     large.flush(0);
     post.stamp(_ -> new Envelope.Stamps(Stamp.NONE, 0, List.of(), Stamp.NONE, Stamp.NONE));
 
-    List<Output.Send> sent = post.drain(null).outputs().stream().map(Output.Send.class::cast).toList();
+    List<Output.Send> sent =
+        post.drain(null).outputs().stream().map(Output.Send.class::cast).toList();
     assertThat(sent.stream().mapToInt(it -> it.message().length).sum()).isLessThan(memory / 4);
     assertThat(sent.stream().map(Output.Send::group).distinct()).hasSize(peers);
   }
