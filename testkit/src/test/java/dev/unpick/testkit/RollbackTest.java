@@ -1,5 +1,10 @@
 package dev.unpick.testkit;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.HashMap;
+import java.util.Base64;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Inspection;
@@ -28,6 +33,7 @@ final class RollbackTest {
   private final Service earlier = Service.named("shop").tables(narrow).build();
   private final Service later = Service.named("shop").tables(wide, extras).build();
   private final TestCluster unpick = TestCluster.of(later);
+  private final Map<String, Object> copy = new HashMap<>();
   private @Nullable String cursor;
 
   private Inspection olga() {
@@ -73,10 +79,34 @@ final class RollbackTest {
     FeedPage page;
     do {
       page = olga().feed("shop", cursor);
+      if (page.reset()) {
+        copy.clear();
+      }
+      page.changes().forEach(row -> copy.compute(row.table() + " " + row.key(), (_, _) -> row.fields()));
       page.changes().forEach(row -> rows.add(row.table() + " " + row.fields()));
       cursor = page.cursor();
     } while (!page.caughtUp());
     return rows;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerKeepsNoRowOfTheTableThatARepairRemoves(boolean isCursorOf070) {
+    unpick.as("ann").insert(wide, "tea", Map.of("price", 4));
+    unpick.as("bot").insert(extras, "tea", Map.of("extra", "salt"));
+    follow();
+    assertThat(copy).containsOnlyKeys("items tea", "extras tea");
+    if (isCursorOf070) {
+      String json = new String(Base64.getUrlDecoder().decode(cursor), UTF_8);
+      cursor = Base64.getUrlEncoder().encodeToString(json.replace(",\"tables\":2", "").getBytes(UTF_8));
+    }
+
+    unpick.deploy(earlier);
+    unpick.revoke("bot");
+    follow();
+
+    assertThat(copy).containsOnlyKeys("items tea");
+    assertThat(follow()).as("it is copied once").isEmpty();
   }
 
   @Test

@@ -39,9 +39,11 @@ final class ChangeFeed {
    * @param places by partition. One that has none is copied from its start
    * @param first the partition to ask first, so that a busy one cannot fill every page
    * @param narrowedBy the release under which a table or field that it lacks was left out, if any
+   * @param tables since the last reset, the follower has had rows only of so many first tables.
+   *     Null if release 0.7.0 began that copy
    */
   record Cursor(
-      String service, Map<Integer, FeedPlace> places, int first, @Nullable Long narrowedBy) {
+      String service, Map<Integer, FeedPlace> places, int first, @Nullable Long narrowedBy, @Nullable Integer tables) {
     static Cursor parse(String text) {
       try {
         return Json.readBody(
@@ -74,7 +76,7 @@ final class ChangeFeed {
 
   FeedPage page(@Nullable String cursor) {
     Cursor from =
-        cursor == null ? new Cursor(service.name(), Map.of(), 0, null) : Cursor.parse(cursor);
+        cursor == null ? new Cursor(service.name(), Map.of(), 0, null, 0) : Cursor.parse(cursor);
     if (!from.service.equals(service.name())) {
       throw new IllegalArgumentException(
           "The cursor is for the feed of %.63s".formatted(from.service));
@@ -130,13 +132,22 @@ final class ChangeFeed {
         }
       }
     }
+    int ownTables = service.service().tables().size();
+    Integer tables = from.tables;
+    if (isActive
+        && (tables == null
+            ? rows.keySet().stream().anyMatch(row -> row.table() >= ownTables)
+            : tables > ownTables && unavailable.isEmpty())) {
+      // A rollback has taken a table, whose changes have no name. A copy rids followers of its rows.
+      return page(null);
+    }
     var shown = new ArrayList<FeedPage.Row>(rows.size());
     Long narrowedBy = from.narrowedBy;
     for (var change : rows.entrySet()) {
       RowRef row = change.getKey();
       Cells cells = change.getValue() == null ? Cells.EMPTY : Codec.CELLS.decode(change.getValue());
       Table table =
-          row.table() < service.service().tables().size() ? service.table(row.table()) : null;
+          row.table() < ownTables ? service.table(row.table()) : null;
       if (table == null || cells.width() > table.fields().size() + 1) {
         // After a rollback it is left out, as in a read. In a deployment, another node knows it.
         if (!isActive) {
@@ -147,6 +158,7 @@ final class ChangeFeed {
         narrowedBy = release;
       }
       if (table != null) {
+        tables = tables == null ? null : Integer.valueOf(Math.max(tables, row.table() + 1));
         shown.add(
             new FeedPage.Row(
                 table.name(),
@@ -157,7 +169,7 @@ final class ChangeFeed {
     }
     return new FeedPage(
         shown,
-        new Cursor(service.name(), places, order.get(asked % order.size()), narrowedBy).text(),
+        new Cursor(service.name(), places, order.get(asked % order.size()), narrowedBy, tables).text(),
         cursor == null,
         places.size() < order.size()
             || places.values().stream()
