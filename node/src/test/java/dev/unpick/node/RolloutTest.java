@@ -30,6 +30,7 @@ import dev.unpick.node.deploy.AcceptedRollout;
 import dev.unpick.node.deploy.LocalRollout;
 import dev.unpick.node.deploy.Uploader;
 import dev.unpick.node.services.KeptCode;
+import dev.unpick.node.upgrade.BuildCheck;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,6 +48,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How nodes take up what `unpick deploy` has sent. */
@@ -453,6 +455,52 @@ class RolloutTest {
 
       assertThat(local.bars(0, topology)).isFalse();
       assertThat(local.bars(1, topology)).isTrue();
+    }
+  }
+
+  /** As release 0.6.0 allowed. A node that listens on another name counts as on its own machine. */
+  @Test
+  void aNewDiskTakesUpADeployedServiceThatNamesNoPartitions() throws Exception {
+    String settings = "tls: false\njars: [{path: classes, settings: {fee: '0'}}]";
+    try (var shop = new ShopCluster(folder, 1, settings, "replicas: 1\nservices: [{name: shop}]")) {
+      Path file = shop.cluster.file();
+      String text = Files.readString(file).replace("peerPort:", "listen: LOCALHOST, peerPort:");
+      Cluster own = ClusterFile.read(Files.writeString(file, text));
+      NodeSpec node = own.nodeOrThrow("n1");
+      LayoutRecord.save(own, node);
+      String wider = text.replace("{name: shop}", "{name: shop}, {name: sales}");
+      Rollout deployed = rolloutOf(1, ClusterFile.parse(file, wider.getBytes(UTF_8)), node);
+      var local = new LocalRollout(own, node);
+      assertThatThrownBy(() -> local.check(deployed)).hasMessageContaining("must name its");
+
+      local.keepUp(ClusterTopology.NONE.withRollout(deployed), () -> {});
+
+      assertThat(local.code().stage()).isEqualTo(NodeReport.Stage.READY);
+      Node.startFromJars(own, "n1", () -> {}).close();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "backup: {url: 'http://127.0.0.1:1/bucket/x?region=r'} | UNPICK_BACKUP_ACCESS_KEY",
+        "tls: true | This cluster uses TLS",
+        "oidc: {issuer: 'http://127.0.0.1:1', clientId: c, groups: []} | oidc.groups"
+      })
+  void theChecksOfAnUpgradeAndOfADeploymentRefuseWhatAStartDoes(String setting, String mistake)
+      throws Exception {
+    String settings = setting + "\njars: [{path: classes, settings: {fee: '0'}}]";
+    try (var shop = new ShopCluster(folder, 1, settings)) {
+      Cluster own = shop.cluster;
+      NodeSpec node = own.nodeOrThrow("n1");
+
+      assertThatThrownBy(() -> Node.startFromJars(own, "n1", () -> {}))
+          .hasMessageContaining(mistake);
+      assertThatThrownBy(() -> BuildCheck.run(own, "n1", null, _ -> {}))
+          .hasMessageContaining(mistake);
+      assertThatThrownBy(() -> new LocalRollout(own, node).check(rolloutOfAFee(own, node)))
+          .hasMessageContaining(mistake);
     }
   }
 

@@ -1,9 +1,5 @@
 package dev.unpick.testkit;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HashMap;
-import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,10 +12,14 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A release that added a field and a table has been used, and is then rolled back. */
 final class RollbackTest {
@@ -82,7 +82,8 @@ final class RollbackTest {
       if (page.reset()) {
         copy.clear();
       }
-      page.changes().forEach(row -> copy.compute(row.table() + " " + row.key(), (_, _) -> row.fields()));
+      page.changes()
+          .forEach(row -> copy.compute(row.table() + " " + row.key(), (_, _) -> row.fields()));
       page.changes().forEach(row -> rows.add(row.table() + " " + row.fields()));
       cursor = page.cursor();
     } while (!page.caughtUp());
@@ -98,7 +99,8 @@ final class RollbackTest {
     assertThat(copy).containsOnlyKeys("items tea", "extras tea");
     if (isCursorOf070) {
       String json = new String(Base64.getUrlDecoder().decode(cursor), UTF_8);
-      cursor = Base64.getUrlEncoder().encodeToString(json.replace(",\"tables\":2", "").getBytes(UTF_8));
+      cursor =
+          Base64.getUrlEncoder().encodeToString(json.replace(",\"tables\":2", "").getBytes(UTF_8));
     }
 
     unpick.deploy(earlier);

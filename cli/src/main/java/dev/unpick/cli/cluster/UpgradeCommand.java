@@ -79,9 +79,15 @@ public final class UpgradeCommand extends ConnectedCommand {
       throws InterruptedException {
     NodeList list = ordered;
     long heardNanos = System.nanoTime();
+    long switchedNanos = heardNanos;
     while (upgradeOf(list).open()) {
       terminal.progress(upgradeOf(list).text());
       try {
+        if (upgradeOf(list).stage().equals(NodeList.Upgrade.FINISHING)) {
+          requireHope(connection, upgradeOf(list), switchedNanos);
+        } else {
+          switchedNanos = System.nanoTime();
+        }
         list = NodeCommands.newer(connection, list);
         heardNanos = System.nanoTime();
       } catch (RefusedException e) {
@@ -91,6 +97,20 @@ public final class UpgradeCommand extends ConnectedCommand {
       }
     }
     return list;
+  }
+
+  /** A node that stays behind cannot link, and so tells why only in its status. */
+  private static void requireHope(
+      Connection connection, NodeList.Upgrade upgrade, long switchedNanos) {
+    for (ClusterStatus.Node node : await(connection.operator().status()).nodes()) {
+      if (node.trouble() != null && node.trouble().contains(ClusterStatus.CANNOT_SWITCH)) {
+        throw new CommandFailure(
+            "%s %s: %s".formatted(upgrade.text(), node.name(), node.trouble()));
+      }
+    }
+    if (isPast(switchedNanos)) {
+      throw new CommandFailure(upgrade.text() + " See `unpick status`");
+    }
   }
 
   private static void awaitEveryNode(Terminal terminal, Connection connection)

@@ -14,6 +14,12 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
   /** In the same answer: the number of the upgrade that the node has switched for, if any. */
   public static final String UPGRADE_HEADER = "Unpick-Upgrade";
 
+  /** With that one: the digest of the build that the node runs. */
+  public static final String BUILD_HEADER = "Unpick-Build";
+
+  /** Begins the trouble of a node that stays on a build which the cluster has left. */
+  public static final String CANNOT_SWITCH = "It cannot switch to the build ";
+
   /** One of a group's troubles. */
   public static final String AWAITS_ACTIVATION =
       "its new code is not active until every replica runs it";

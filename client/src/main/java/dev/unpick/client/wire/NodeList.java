@@ -23,11 +23,14 @@ public record NodeList(
   /**
    * An upgrade.
    *
-   * @param stage {@code checking}, {@code resting} or {@code switching} while it is open, and then
-   *     {@code done}, {@code failed} or {@code cancelled}
+   * @param stage {@code checking}, {@code resting}, {@code switching} or {@code finishing} while it
+   *     is open, and then {@code done}, {@code failed} or {@code cancelled}
    * @param text the same for a person, with what it waits for or why it has failed
    */
-  public record Upgrade(String build, String stage, boolean open, String text) {}
+  public record Upgrade(String build, String stage, boolean open, String text) {
+    /** The cluster runs the new build, and some node has yet to follow. */
+    public static final String FINISHING = "finishing";
+  }
 
   /**
    * One node.

@@ -109,7 +109,9 @@ final class Machines implements AutoCloseable {
         () -> {
           NodeList.Upgrade now = NextBuild.progress(bed.operator());
           return now != null
-              && UPGRADE_STAGES.indexOf(now.stage()) >= UPGRADE_STAGES.indexOf(stage);
+              && UPGRADE_STAGES.indexOf(
+                      now.stage().replace(NodeList.Upgrade.FINISHING, "switching"))
+                  >= UPGRADE_STAGES.indexOf(stage);
         };
     if (!Loops.await(isReached, UPGRADE_PATIENCE)) {
       logbook.violation(Violation.HANGS, "No upgrade: " + NextBuild.progress(bed.operator()));

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param build the name under which each machine's owner has installed it
  * @param from the digest of the build that it replaces
  * @param to the digest of the new one, once every node has checked it
- * @param notes what it waits for, or why it has failed
+ * @param notes what it waits for, or why it has failed. Once it is done, a line for each node that
+ *     has not been seen on the new build
  */
 public record Upgrade(
     long serial, String build, String from, @Nullable String to, Stage stage, List<String> notes) {

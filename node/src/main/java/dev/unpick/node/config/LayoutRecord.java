@@ -40,11 +40,19 @@ public record LayoutRecord(
    * Throws an {@link IllegalArgumentException}, and changes nothing, if the layout does not fit.
    */
   public static void verify(Cluster cluster, NodeSpec node) throws IOException {
+    verify(cluster, node, false);
+  }
+
+  /**
+   * The same for services that may have been deployed. Those are then new only to this folder, and
+   * need not name their partitions.
+   */
+  public static void verify(Cluster cluster, NodeSpec node, boolean isDeployed) throws IOException {
     Path file = node.data().resolve(FILE);
     if (Files.exists(file)) {
       String text = read(file);
       try {
-        Json.read(text, LayoutRecord.class).admit(cluster, node);
+        Json.read(text, LayoutRecord.class).admit(cluster, node, isDeployed);
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(
             "%s does not fit %s: %s".formatted(cluster.file(), file, e.getMessage()), e);
@@ -244,14 +252,16 @@ public record LayoutRecord(
             .collect(joining(", ")));
   }
 
-  private void admit(Cluster next, NodeSpec self) {
+  private void admit(Cluster next, NodeSpec self, boolean isDeployed) {
     check(
         cluster.equals(next.name()) && node.equals(self.name()),
         "that folder belongs to the node %s of the cluster %s",
         node,
         cluster);
     checkServices(next);
-    ClusterFile.requireCounts(next, services.size());
+    if (!isDeployed) {
+      ClusterFile.requireCounts(next, services.size());
+    }
     Map<Integer, Assignment> managed = managedGroups(next, self);
     List<GroupSpec> inUse =
         next.groups().stream().limit(replicas.size()).filter(it -> !next.isRolledBack(it)).toList();

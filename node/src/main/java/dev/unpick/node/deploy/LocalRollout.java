@@ -1,6 +1,5 @@
 package dev.unpick.node.deploy;
 
-import dev.unpick.connectors.Connectors;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.topology.ClusterTopology;
@@ -9,7 +8,6 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.config.Installation;
-import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TopologyCache;
 import dev.unpick.node.services.KeptCode;
@@ -17,7 +15,6 @@ import dev.unpick.node.services.ServiceJar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -84,6 +81,11 @@ public final class LocalRollout {
   /** What the node starts with. */
   public Cluster started() {
     return started;
+  }
+
+  /** Whether it runs a deployment, and not the machine's own services. */
+  public boolean isDeployed() {
+    return running != null;
   }
 
   /** Why it has not taken up a change to the machine's own files, if that is so. */
@@ -182,20 +184,17 @@ public final class LocalRollout {
    *
    * @throws IllegalArgumentException naming why this node could not start with it
    */
-  public synchronized void check(Rollout rollout) throws IOException {
-    // A running node passes over a mistake in its file, which would end it at the restart.
-    var _ = ClusterFile.read(own.file());
-    var _ = checkStart(unpack(rollout), self);
+  public void check(Rollout rollout) throws IOException {
+    check(rollout, false);
   }
 
-  /** The same for a cluster whose jars are unpacked. It changes nothing. */
-  public static Catalog checkStart(Cluster next, NodeSpec self) throws IOException {
-    LayoutRecord.verify(next, self);
-    Catalog catalog = next.catalog(ServiceJar.loadAll(next.jars()));
-    Connectors.check(catalog, next.connectors());
-    Connectors.open(next.connectors(), System.getenv(), InstantSource.system()).close();
-    new KeptCode(self.data()).requireKeysOfLast(catalog);
-    return catalog;
+  private synchronized void check(Rollout rollout, boolean isDeployed) throws IOException {
+    // A running node passes over a mistake in its file, which would end it at the restart.
+    var _ = ClusterFile.read(own.file());
+    Cluster next = unpack(rollout);
+    var _ =
+        Preflight.of(
+            next, self, ServiceJar.loadAll(next.jars()), isDeployed, new KeptCode(self.data()));
   }
 
   /** Once a second. Returns whether {@link #file} may have changed. */
@@ -245,7 +244,7 @@ public final class LocalRollout {
         code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.RUNNING, null);
       } else {
         requireNoRival(wanted);
-        check(wanted);
+        check(wanted, true); // The node that took the order has checked what is new.
         code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.READY, null);
       }
     } catch (IllegalArgumentException e) {

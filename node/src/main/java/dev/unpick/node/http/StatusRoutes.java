@@ -20,6 +20,7 @@ import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.ReplicaStatus;
+import dev.unpick.node.upgrade.RunningBuild;
 import dev.unpick.replication.link.Links;
 import io.netty.channel.ConnectTimeoutException;
 import io.vertx.core.Future;
@@ -103,6 +104,7 @@ final class StatusRoutes {
               long upgrade = switchedFor.getAsLong();
               if (upgrade != 0) {
                 context.response().putHeader(ClusterStatus.UPGRADE_HEADER, Long.toString(upgrade));
+                context.response().putHeader(ClusterStatus.BUILD_HEADER, RunningBuild.DIGEST);
               }
               health(context, true);
             });

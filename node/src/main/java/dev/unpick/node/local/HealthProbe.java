@@ -39,17 +39,19 @@ public final class HealthProbe {
         ask(node.resolve("/health/live"), authority, 10 * TIMEOUT_MILLIS).cluster);
   }
 
-  /** The serial of the upgrade that the node has switched for, or 0. */
-  public static long switchedFor(Cluster cluster, NodeSpec node) {
+  /** The digest of the build that the node runs, if it has switched for that upgrade. */
+  public static Optional<String> buildAfter(long upgrade, Cluster cluster, NodeSpec node) {
     try {
-      return ask(cluster.url(node).resolve("/health/live"), cluster.authority(), TIMEOUT_MILLIS)
-          .upgrade;
+      Answer answer =
+          ask(cluster.url(node).resolve("/health/live"), cluster.authority(), TIMEOUT_MILLIS);
+      return Optional.ofNullable(answer.build).filter(_ -> answer.upgrade == upgrade);
     } catch (IOException notListening) {
-      return 0;
+      return Optional.empty();
     }
   }
 
-  private record Answer(int status, @Nullable String cluster, long upgrade) {}
+  private record Answer(
+      int status, @Nullable String cluster, long upgrade, @Nullable String build) {}
 
   private static Answer ask(URI url, Path authority, int timeoutMillis) throws IOException {
     var connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
@@ -62,7 +64,8 @@ public final class HealthProbe {
       return new Answer(
           connection.getResponseCode(),
           connection.getHeaderField(ClusterStatus.NAME_HEADER),
-          connection.getHeaderFieldLong(ClusterStatus.UPGRADE_HEADER, 0));
+          connection.getHeaderFieldLong(ClusterStatus.UPGRADE_HEADER, 0),
+          connection.getHeaderField(ClusterStatus.BUILD_HEADER));
     } finally {
       connection.disconnect();
     }

@@ -55,6 +55,7 @@ public final class KeptCode {
       List<LinkedHashMap<String, String>> settings, @Nullable Declarations declarations) {}
 
   private final Path folder;
+  private final Path unpacked;
 
   /** Empty for a release whose jars cannot be loaded. */
   private final Map<Long, Optional<List<Service>>> loaded = new ConcurrentHashMap<>();
@@ -62,7 +63,13 @@ public final class KeptCode {
   private volatile long retryAtNanos = System.nanoTime();
 
   public KeptCode(Path data) {
+    this(data, data.resolve("code/unpacked"));
+  }
+
+  /** For another process than the node, which must leave the node's unpacked jars alone. */
+  public KeptCode(Path data, Path unpacked) {
     folder = data.resolve("code");
+    this.unpacked = unpacked;
   }
 
   public Path fileOf(long fingerprint) {
@@ -221,8 +228,7 @@ public final class KeptCode {
   }
 
   public List<Cluster.Jar> unpack(long fingerprint) throws IOException {
-    return unpack(
-        fingerprint, folder.resolve("unpacked").resolve(Catalog.releaseName(fingerprint)));
+    return unpack(fingerprint, unpacked.resolve(Catalog.releaseName(fingerprint)));
   }
 
   /** Puts a release's jars into a folder, in place of all that it holds. */

@@ -64,6 +64,8 @@ public final class OidcClient implements AutoCloseable {
   public sealed interface Progress {}
 
   /**
+   * A person for whom the provider vouches.
+   *
    * @param signer the thumbprint of the ID token's key, or nothing if there was no such token
    */
   public record SignedOn(

@@ -60,12 +60,14 @@ public final class NodeListing {
   }
 
   private static NodeList.Upgrade describe(Upgrade upgrade) {
+    // The command of release 0.7.0 takes `done` for every node's word.
+    boolean lags = upgrade.stage() == Upgrade.Stage.DONE && !upgrade.notes().isEmpty();
     String stage =
         switch (upgrade.stage()) {
           case CHECKING -> "is being checked";
           case RESTING -> "waits for the repair that is publishing. No other repair begins";
           case SWITCHING -> "is switching the nodes";
-          case DONE -> "is done";
+          case DONE -> lags ? "has switched the cluster, and repairs go on" : "is done";
           case FAILED -> "has failed, and changed nothing";
           case CANCELLED -> "was cancelled, and changed nothing";
         };
@@ -75,7 +77,10 @@ public final class NodeListing {
       text.append(" And " + (upgrade.notes().size() - NOTES_SHOWN) + " more.");
     }
     return new NodeList.Upgrade(
-        upgrade.build(), word(upgrade.stage()), upgrade.isOpen(), text.toString());
+        upgrade.build(),
+        lags ? NodeList.Upgrade.FINISHING : word(upgrade.stage()),
+        upgrade.isOpen() || lags,
+        text.toString());
   }
 
   private NodeList.Node describe(Member node) {

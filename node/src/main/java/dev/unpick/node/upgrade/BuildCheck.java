@@ -6,14 +6,15 @@ import dev.unpick.core.state.ValueFormat;
 import dev.unpick.core.upgrade.Machines;
 import dev.unpick.core.upgrade.Upgrade;
 import dev.unpick.model.Catalog;
-import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.deploy.LocalRollout;
+import dev.unpick.node.deploy.Preflight;
 import dev.unpick.node.local.NodeCommandLine;
 import dev.unpick.node.local.StartCache;
 import dev.unpick.node.services.KeptCode;
+import dev.unpick.node.services.ServiceJar;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.RocksLibrary;
@@ -51,12 +52,18 @@ public final class BuildCheck {
       Cluster own, String name, @Nullable Path stores, Consumer<String> progress)
       throws IOException {
     NodeSpec node = own.nodeOrThrow(name);
-    Cluster cluster = new LocalRollout(own, node).started();
-    Catalog catalog = LocalRollout.checkStart(cluster, node);
-    var _ = new Credentials(cluster.name(), cluster.secrets());
+    var rollout = new LocalRollout(own, node);
+    Cluster cluster = rollout.started();
+    KeptCode kept =
+        stores == null
+            ? new KeptCode(node.data())
+            : new KeptCode(node.data(), stores.resolve("unpacked"));
+    Catalog catalog =
+        Preflight.of(cluster, node, ServiceJar.loadAll(cluster.jars()), rollout.isDeployed(), kept)
+            .catalog();
     if (stores != null) {
       RocksLibrary.load(stores.resolve("native"));
-      catalog.withKeptCode(new KeptCode(node.data())::load);
+      catalog.withKeptCode(kept::load);
       for (int group = 0; group <= catalog.partitionCount(); group++) {
         Path checkpoint = LayoutRecord.replicaFolder(stores, group);
         if (Files.exists(checkpoint)) {

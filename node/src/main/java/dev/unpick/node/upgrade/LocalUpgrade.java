@@ -1,8 +1,10 @@
 package dev.unpick.node.upgrade;
 
+import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.core.topology.UpgradeReport;
 import dev.unpick.core.topology.UpgradeReport.State;
 import dev.unpick.model.topology.Upgrade;
+import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.local.HealthProbe;
 import dev.unpick.node.replica.Groups;
@@ -41,6 +43,12 @@ public final class LocalUpgrade implements AutoCloseable {
   private volatile Optional<String> trouble = Optional.empty();
   private volatile @Nullable Thread thread;
   private @Nullable Check check;
+
+  /** What peers have told of an upgrade whose decision this node has missed. */
+  private @Nullable Upgrade missed;
+
+  /** The last upgrade with which this node's {@link LastSwitch} was compared. */
+  private @Nullable Upgrade compared;
 
   /** One run of the new build's check, and what it depends on. */
   private record Check(long serial, List<Object> basis, FutureTask<BuildCheck.Passed> result) {}
@@ -109,8 +117,13 @@ public final class LocalUpgrade implements AutoCloseable {
     }
   }
 
-  private void follow(@Nullable Upgrade upgrade, TopologyAgent agent, Groups groups)
+  private void follow(@Nullable Upgrade known, TopologyAgent agent, Groups groups)
       throws IOException, InterruptedException {
+    if (known != null && !known.equals(compared) && RunningBuild.DIGEST.equals(known.from())) {
+      LastSwitch.withdrawUnless(self.data(), known);
+      compared = known;
+    }
+    Upgrade upgrade = known == null ? null : withMissedDecision(known, agent);
     if (upgrade == null || !(upgrade.isOpen() || upgrade.isDecided())) {
       endCheck();
       trouble = Optional.empty();
@@ -119,11 +132,11 @@ public final class LocalUpgrade implements AutoCloseable {
       report = new UpgradeReport(upgrade.serial(), State.SWITCHED, "");
     } else {
       BuildCheck.Passed passed = passed(upgrade, agent.local(), groups);
-      if (passed != null && (upgrade.isDecided() || hasMissedTheSwitch(upgrade, agent))) {
+      if (passed != null && upgrade.isDecided()) {
         LastSwitch.save(self.data(), upgrade, passed.digest());
         LOG.info("Switching to the build {}", upgrade.build());
         isLeaving = true;
-        new Departure(upgrade, agent, groups, state -> report = state).await();
+        Departure.of(upgrade.serial(), agent, groups, state -> report = state).await();
         switchDue.complete(passed.command());
       }
     }
@@ -142,6 +155,7 @@ public final class LocalUpgrade implements AutoCloseable {
       var result = new FutureTask<>(() -> check(upgrade, build, groups));
       check = new Check(upgrade.serial(), build.state(), result);
       report = new UpgradeReport(upgrade.serial(), State.CHECKING, "");
+      trouble = Optional.empty();
       Thread.ofVirtual().name("upgrade-check").start(result);
     }
     if (!check.result.isDone()) {
@@ -149,19 +163,26 @@ public final class LocalUpgrade implements AutoCloseable {
     }
     try {
       BuildCheck.Passed passed = check.result.get();
+      if (upgrade.isDecided() && !passed.digest().equals(upgrade.to())) {
+        refuse(upgrade, "The other nodes have another build under that name");
+        return null;
+      }
       report = new UpgradeReport(upgrade.serial(), State.READY, passed.digest());
       return passed;
     } catch (ExecutionException e) {
-      String why = String.valueOf(e.getCause() == null ? e : e.getCause().getMessage());
-      if (report.state() != State.REFUSED) {
-        LOG.warn("This node cannot switch to the build {}: {}", upgrade.build(), why);
-      }
-      report = new UpgradeReport(upgrade.serial(), State.REFUSED, why);
-      trouble =
-          Optional.of("It cannot switch to the build %s: %s".formatted(upgrade.build(), why))
-              .filter(_ -> upgrade.isDecided());
+      refuse(upgrade, String.valueOf(e.getCause() == null ? e : e.getCause().getMessage()));
       return null;
     }
+  }
+
+  private void refuse(Upgrade upgrade, String why) {
+    if (report.state() != State.REFUSED) {
+      LOG.warn("This node cannot switch to the build {}: {}", upgrade.build(), why);
+    }
+    report = new UpgradeReport(upgrade.serial(), State.REFUSED, why);
+    trouble =
+        Optional.of(ClusterStatus.CANNOT_SWITCH + upgrade.build() + ": " + why)
+            .filter(_ -> upgrade.isDecided());
   }
 
   private BuildCheck.Passed check(Upgrade upgrade, InstalledBuild build, Groups groups)
@@ -178,9 +199,6 @@ public final class LocalUpgrade implements AutoCloseable {
       if (passed.digest().equals(upgrade.from())) {
         throw new IllegalArgumentException("That is the build which it runs now");
       }
-      if (upgrade.isDecided() && !passed.digest().equals(upgrade.to())) {
-        throw new IllegalArgumentException("The other nodes have another build under that name");
-      }
       return passed;
     } finally {
       Folders.delete(stores);
@@ -188,11 +206,22 @@ public final class LocalUpgrade implements AutoCloseable {
   }
 
   /** Nodes of two builds may be unable to link, so one that was away asks its peers over HTTP. */
-  private boolean hasMissedTheSwitch(Upgrade upgrade, TopologyAgent agent) {
-    return !agent.isPolled()
-        && agent.local().layout().nodes().stream()
-            .anyMatch(
-                peer -> HealthProbe.switchedFor(agent.local().layout(), peer) == upgrade.serial());
+  private Upgrade withMissedDecision(Upgrade known, TopologyAgent agent) {
+    if (!known.isOpen() || known.isDecided()) {
+      return known;
+    }
+    Upgrade told = missed != null && missed.serial() == known.serial() ? missed : null;
+    if (told == null && !agent.isPolled()) {
+      Cluster layout = agent.local().layout();
+      told =
+          layout.nodes().stream()
+              .flatMap(peer -> HealthProbe.buildAfter(known.serial(), layout, peer).stream())
+              .findFirst()
+              .map(digest -> known.checkedAs(digest).in(Upgrade.Stage.SWITCHING, List.of()))
+              .orElse(null);
+      missed = told;
+    }
+    return told == null ? known : told;
   }
 
   private void endCheck() {

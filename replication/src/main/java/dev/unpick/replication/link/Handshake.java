@@ -29,8 +29,9 @@ final class Handshake {
   private static final String PROTOCOL = "unpick-link-";
   static final String VERSION = PROTOCOL + 7;
   private static final String OTHER_RELEASE =
-      "it runs another release of Unpick. This upgrade takes one full stop: stop every node, and"
-          + " then start them all on the new release";
+      "it runs another release of Unpick. If a node has missed an `unpick upgrade`, `unpick status`"
+          + " says why it does not follow. From 0.6.0 or earlier, an upgrade takes one full stop:"
+          + " stop every node, and then start them all on the new release";
   private static final String OTHER_RESTORE =
       "it is of another restore. Empty the data folder of the node that was not restored, and"
           + " start it while a restored one runs";

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Takes an upgrade to its next stage, from the answers to one poll. It is decided only by a poll
@@ -40,17 +41,18 @@ public final class UpgradePlanner {
   }
 
   public Upgrade next() {
+    if (upgrade.stage() == Stage.DONE) {
+      return upgrade.in(Stage.DONE, behind().stream().filter(upgrade.notes()::contains).toList());
+    }
     if (!upgrade.isOpen()) {
       return upgrade;
     }
     if (!nodesThatAre(State.SWITCHED).isEmpty()) {
-      return upgrade.in(Stage.DONE, List.of());
+      return upgrade.in(Stage.DONE, behind());
     }
     List<String> refusals = refusals();
     if (upgrade.isDecided()) {
-      // The owners have taken the build away again, since it did not start.
-      boolean isWithdrawn = nodesThatAre(State.REFUSED).size() == members().size();
-      return isWithdrawn ? upgrade.in(Stage.FAILED, refusals) : upgrade;
+      return isWithdrawn() ? upgrade.in(Stage.FAILED, withAbsent(refusals)) : upgrade;
     }
     if (!refusals.isEmpty()) {
       return upgrade.in(Stage.FAILED, refusals);
@@ -63,6 +65,44 @@ public final class UpgradePlanner {
     return upgrade.stage() == Stage.RESTING && digest.equals(upgrade.to())
         ? upgrade.in(Stage.SWITCHING, List.of())
         : upgrade.checkedAs(digest);
+  }
+
+  private List<String> behind() {
+    List<String> switched = nodesThatAre(State.SWITCHED);
+    return members().stream()
+        .filter(node -> !switched.contains(node))
+        .map(node -> node + " has yet to switch")
+        .toList();
+  }
+
+  /**
+   * Whether the owners have taken the build away again, since it did not start. A node that does
+   * not answer may run it. But it has converted nothing, and never can, if nodes that refuse lead
+   * every group and are its majority.
+   */
+  private boolean isWithdrawn() {
+    List<String> refusing = nodesThatAre(State.REFUSED);
+    return refusing.size() == members().size()
+        || (refusing.size() == checks.size()
+            && topology.groups().keySet().stream().allMatch(group -> isKeptBy(refusing, group)));
+  }
+
+  private boolean isKeptBy(List<String> nodes, int group) {
+    NodeReport.Lead lead = round.lead(group);
+    return lead != null
+        && !lead.changing()
+        && 2 * lead.members().stream().filter(nodes::contains).count() > lead.members().size();
+  }
+
+  private List<String> withAbsent(List<String> refusals) {
+    Stream<String> absent =
+        members().stream()
+            .filter(node -> !checks.containsKey(node))
+            .map(
+                node ->
+                    "%s did not answer. Take builds/%s away there too, and then start it again"
+                        .formatted(node, upgrade.build()));
+    return Stream.concat(absent, refusals.stream()).toList();
   }
 
   private List<String> members() {

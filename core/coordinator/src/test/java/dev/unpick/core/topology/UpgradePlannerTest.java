@@ -88,7 +88,52 @@ final class UpgradePlannerTest {
   }
 
   @Test
-  void onceItIsDecidedOnlyAllNodesTogetherCanTakeItBack() {
+  void itNamesEachNodeUntilThatHasSaidThatItRunsTheNewBuild() {
+    round();
+    round();
+    cluster.kill("n2");
+    say(State.SWITCHED, "", "n0", "n1");
+    assertThat(round()).isEqualTo(Stage.DONE);
+    cluster.kill("n1");
+    round();
+    assertThat(upgrade.notes()).containsExactly("n2 has yet to switch");
+    assertThat(upgrade.holdsRepairs()).isFalse();
+
+    cluster.downSince.remove("n2");
+    say(State.SWITCHED, "", "n2");
+    round();
+
+    assertThat(upgrade.notes()).isEmpty();
+  }
+
+  @Test
+  void aMajorityOfEveryGroupTakesItBackWithoutANodeThatIsDown() {
+    round();
+    round();
+    cluster.kill("n2");
+    cluster.run(3);
+    say(State.REFUSED, "It is gone", "n0");
+    assertThat(round()).isEqualTo(Stage.SWITCHING);
+
+    say(State.REFUSED, "It is gone", "n1");
+
+    assertThat(round()).isEqualTo(Stage.FAILED);
+    assertThat(upgrade.notes().getFirst()).startsWith("n2 did not answer");
+  }
+
+  @Test
+  void aMinorityDoesNot_sinceTheOthersMayHaveConvertedTheData() {
+    round();
+    round();
+    cluster.kill("n1");
+    cluster.kill("n2");
+    say(State.REFUSED, "It is gone", "n0");
+
+    assertThat(round()).isEqualTo(Stage.SWITCHING);
+  }
+
+  @Test
+  void onceItIsDecidedAllNodesThatAnswerMustTakeItBack() {
     round();
     round();
     say(State.REFUSED, "It is gone", "n0", "n1");

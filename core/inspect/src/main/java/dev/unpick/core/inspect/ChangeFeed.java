@@ -43,7 +43,11 @@ final class ChangeFeed {
    *     Null if release 0.7.0 began that copy
    */
   record Cursor(
-      String service, Map<Integer, FeedPlace> places, int first, @Nullable Long narrowedBy, @Nullable Integer tables) {
+      String service,
+      Map<Integer, FeedPlace> places,
+      int first,
+      @Nullable Long narrowedBy,
+      @Nullable Integer tables) {
     static Cursor parse(String text) {
       try {
         return Json.readBody(
@@ -138,7 +142,8 @@ final class ChangeFeed {
         && (tables == null
             ? rows.keySet().stream().anyMatch(row -> row.table() >= ownTables)
             : tables > ownTables && unavailable.isEmpty())) {
-      // A rollback has taken a table, whose changes have no name. A copy rids followers of its rows.
+      // A rollback has taken a table, whose changes have no name. A copy rids followers of its
+      // rows.
       return page(null);
     }
     var shown = new ArrayList<FeedPage.Row>(rows.size());
@@ -146,8 +151,7 @@ final class ChangeFeed {
     for (var change : rows.entrySet()) {
       RowRef row = change.getKey();
       Cells cells = change.getValue() == null ? Cells.EMPTY : Codec.CELLS.decode(change.getValue());
-      Table table =
-          row.table() < ownTables ? service.table(row.table()) : null;
+      Table table = row.table() < ownTables ? service.table(row.table()) : null;
       if (table == null || cells.width() > table.fields().size() + 1) {
         // After a rollback it is left out, as in a read. In a deployment, another node knows it.
         if (!isActive) {
@@ -169,7 +173,8 @@ final class ChangeFeed {
     }
     return new FeedPage(
         shown,
-        new Cursor(service.name(), places, order.get(asked % order.size()), narrowedBy, tables).text(),
+        new Cursor(service.name(), places, order.get(asked % order.size()), narrowedBy, tables)
+            .text(),
         cursor == null,
         places.size() < order.size()
             || places.values().stream()
