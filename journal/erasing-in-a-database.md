@@ -21,11 +21,20 @@ So the rule is the other way round. A key must come back as it was given, unless
 ## Rows that only the journal has
 
 A row's former keys and its deleted children lie before its own delete. So one pass backwards finds chains of any length, where passes forwards would need one for each level.
-A cascade's deletes come after their parent's, so a transaction in which something was found is read again until nothing is new. A pass forwards, over only the chunks that have the found rows, then drops the keys that other rows have taken since.
-If an undo had brought a found row back, the search runs again without it, so that its children are not taken for hers.
+A cascade's deletes come after their parent's, so each transaction is searched for parents before it is followed.
+
+It took three designs, since a key can pass from one row to another:
+
+| Design | What became of it |
+|---|---|
+| Find keys, and strip all that the journal has under each | An outside check, by a model, lost a neighbour's row with it: half of his change of key was stripped, so its undo deleted him (N5301, N5302). 0.7.0 had that fault too |
+| Find each row's stay under a key, and follow undos backwards as well | Right in 60 random stories with an erasure before the undo, and wrong in 11 of 30 with one between an undo and a reinstatement. An undo has only its net result, so one update can put her in another's place |
+| **Follow only the work that stands backwards, and then undone work forwards from there** | Chosen. Right in 30 stories of each kind. An undo's update that changes hands loses just her image, and becomes an insert or a delete |
+
+`RandomErasuresTest` tells those stories, and compares with a second database that has no erasure. The pass forwards is made only if the journal has an undo.
 
 Format 5 gives the insert of a changed key a hash of the former one. Taking the delete just before it would be wrong: inside a function that insert is held back to the transaction's end, where it can follow another customer's delete.
-In older chunks the two are paired by their order, and only if the table has no other deletes in that commit.
+In older chunks the two are paired by their order if a whole transaction has no other deletes in that table. In a part that order can be off by one (N5303), so there they must be neighbours, with equal values or a delete after them.
 
 Only foreign keys that cascade are followed. Under `SET NULL` the row is not hers, and under `NO ACTION` the database would have refused.
 
@@ -37,5 +46,6 @@ An erasure by primary key now reads the whole journal if a recorded table cascad
 
 ## What it leaves
 
-- Erasure goes by a row's key. A former key that another row has taken since keeps her history, and a key that she took over loses its earlier holder's.
+- Unpick's own history is erased by key. So what another row did under one of her keys is no longer shown, though it is still undone rightly.
+- A row that an undone transaction inserted under her key counts as hers, wherever that work then moved it.
 - An old table that still stands under another name loses her history only if the present table began as its copy. Its rows stay until it is named.

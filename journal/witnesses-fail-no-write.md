@@ -18,7 +18,7 @@ The read is in a subtransaction that writes nothing, so it takes no transaction 
 | Case | What it needed |
 |---|---|
 | A policy that hides rows raises no error | `row_security = off`, which turns that into one |
-| A migration holds the summed table, and the commit waits or deadlocks | A `lock_timeout` of 50 ms, well below the time after which PostgreSQL picks a deadlock's victim |
+| A migration holds the summed table, and the commit waits or deadlocks | A `lock_timeout` of 50 ms for the read alone (N5305), well below the time after which PostgreSQL picks a deadlock's victim |
 | A serializable transaction fails, or fails another, for rows that only the witness read | No read at all there. A handler cannot help, since the victim may be the other transaction |
 | Two collations meet | The key goes in under the default collation, which yields to the indexed column's |
 | A key's type changes under a cached plan | The query reads the row from its own table, so the plan depends on that table |
@@ -42,4 +42,4 @@ The test for a serializable transaction was added after these runs.
 
 ## What it leaves
 
-An application that writes as a replica fires no witness, and nothing notes that.
+An application that writes as a replica fires no witness, and nothing notes that. Nor does anything if a transaction becomes read only before its commit.

@@ -8,4 +8,4 @@
 
 **Fix.** The last two cases now work. Any other failure is noted, and the write commits. See [witnesses that fail no write](../witnesses-fail-no-write.md).
 
-**Test.** `HostedTest.aWriteCommitsThoughItsWitnessCannotRead`, and five tests of `WitnessTest`.
+**Test.** `HostedTest.aWriteCommitsThoughItsWitnessCannotRead`, and `WitnessTest`.

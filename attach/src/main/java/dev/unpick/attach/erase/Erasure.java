@@ -209,7 +209,7 @@ final class Erasure {
       return null;
     }
     List<Match> named = places.stream().map(it -> it.match).toList();
-    return new Search(journal, named, cascades, this::isOwn).through(through);
+    return new Search(journal, new Sought(sql, named, cascades), this::isOwn).through(through);
   }
 
   /** Whether a row may have come to one of the keys from another, or left it for another. */

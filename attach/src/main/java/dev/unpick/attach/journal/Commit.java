@@ -3,7 +3,6 @@ package dev.unpick.attach.journal;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * A transaction in the journal, or one part of a large one. For each row, numbers follow the order
@@ -56,13 +55,10 @@ public record Commit(
         unreadable,
         unsent,
         visibleMicros,
-        IntStream.range(0, edits.size())
-            .filter(at -> !rows.has(edits.get(at).row(), new Spans.Spot(number, at)))
-            .mapToObj(edits::get)
-            .toList(),
+        rows.restOf(this),
         triggered,
         seen.stream()
-            .filter(it -> !rows.has(it.row(), new Spans.Spot(number, edits.size())))
+            .filter(it -> !rows.has(it.row(), Spans.Spot.after(this, edits.size())))
             .toList());
   }
 

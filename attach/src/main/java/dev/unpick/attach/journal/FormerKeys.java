@@ -31,6 +31,9 @@ public final class FormerKeys {
   public static long[] in(Commit commit, @Nullable Edit previous) {
     List<Edit> edits = commit.edits();
     long[] formers = edits.stream().mapToLong(it -> it.intent().formerKey()).toArray();
+    if (edits.stream().noneMatch(it -> isMove(it) && it.intent().formerKey() == 0)) {
+      return formers;
+    }
     if (commit.part() == 0 && commit.last()) {
       IntStream.range(0, edits.size())
           .boxed()

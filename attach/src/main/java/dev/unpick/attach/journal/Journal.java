@@ -61,6 +61,14 @@ public record Journal(Sql sql, Layouts layouts) {
     return mark != null && mark.number() >= first() && !mark.equals(markOf(mark.number()));
   }
 
+  /** The numbers of the commits that are undone. */
+  public Set<Long> cancelled() throws SQLException {
+    var numbers = new HashSet<Long>();
+    sql.forEach(
+        "select number from unpick.rulings where cancelled", row -> numbers.add(row.getLong(1)));
+    return numbers;
+  }
+
   /** The keys of those steps that have been carried out. */
   public static Set<String> done(Sql sql, List<Synced.Step> steps) throws SQLException {
     return Set.copyOf(

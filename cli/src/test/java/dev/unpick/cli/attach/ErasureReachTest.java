@@ -280,4 +280,31 @@ final class ErasureReachTest extends OnPostgres {
     assertThat(shop.admin.texts("select mail from accounts order by 1"))
         .containsExactly("bob", "cy");
   }
+
+  @Test
+  void herEarlierRowGoesToo_thoughItsUndoneDeleteNeverBroughtItBack() throws Exception {
+    attach(ACCOUNTS);
+    shop.as("bot", "delete from accounts where mail = 'ann'");
+    shop.as("clerk", "insert into accounts values ('ann', 'secret again')");
+    shop.revoke("bot");
+    erase("ann", "accounts");
+    assertTheJournalIsEmpty();
+  }
+
+  @Test
+  void soDoAllCopiesOfARowWithNoKey() throws Exception {
+    attach("create table visits (who int, note text)");
+    shop.as("clerk", "insert into visits values (7, 'secret'), (7, 'secret')");
+    shop.as("bot", "insert into visits values (7, 'secret'), (7, 'secret too'), (7, 'secret too')");
+    shop.revoke("bot");
+    erase("7", "visits:who");
+    assertTheJournalIsEmpty();
+  }
+
+  private void assertTheJournalIsEmpty() throws SQLException {
+    var sql = shop.own();
+    var left = new ArrayList<Edit>();
+    new Journal(sql, new Layouts(sql)).scan(0, Long.MAX_VALUE, null, it -> left.addAll(it.edits()));
+    assertThat(left).isEmpty();
+  }
 }

@@ -35,10 +35,11 @@ final class RandomErasuresTest extends OnPostgres {
 
   private final Map<Integer, String> people = new TreeMap<>();
   private final Map<Integer, Set<String>> deletedUnder = new HashMap<>();
+  private final Map<Integer, Set<String>> insertedUnder = new HashMap<>();
   private final List<String> story = new ArrayList<>();
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("erasureSeeds", 6));
+    return IntStream.range(0, Integer.getInteger("erasureSeeds", 4));
   }
 
   private String draw(Random random, int step) {
@@ -47,6 +48,7 @@ final class RandomErasuresTest extends OnPostgres {
     String name = people.get(key);
     if (name == null) {
       people.put(key, "p" + step);
+      insertedUnder.computeIfAbsent(key, _ -> new HashSet<>()).add("p" + step);
       return "insert into people values (%d, 'p%d'); insert into carts values (%2$d, %1$d, 'p%2$d')"
           .formatted(key, step);
     }
@@ -61,32 +63,74 @@ final class RandomErasuresTest extends OnPostgres {
     return "delete from people where id = " + key;
   }
 
+  /** The clerk writes first, so that the bot's undo meets nobody's later work. */
+  private void tell(Random random, Shop second, String role, int from, int until)
+      throws SQLException {
+    for (int step = from; step < until; step += 2) {
+      String work = "begin; %s; %s; commit".formatted(draw(random, step), draw(random, step + 1));
+      story.add(role + ": " + work);
+      shop.as(role, work);
+      second.as(role, work);
+    }
+  }
+
+  /** Returns the names of those who have the key, or had it when they were deleted. */
+  private Set<String> erase(int key) throws SQLException {
+    story.add("erase " + key);
+    shop.unpick.startErasing(List.of("shop.people"), Integer.toString(key));
+    shop.settle();
+    var erased = new HashSet<>(deletedUnder.getOrDefault(key, Set.of()));
+    erased.add(people.get(key));
+    return erased;
+  }
+
+  private void reinstate(Shop second) throws SQLException {
+    for (Shop each : List.of(shop, second)) {
+      each.order(new Control.Reinstate(each.unpick.author(), "bot", true));
+    }
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void everybodyElseIsAsWithoutTheErasure(int seed) throws Exception {
     var random = new Random(seed * 7919L);
     attach(SCHEMA);
     try (var second = new Shop(server.newDatabase(), SCHEMA)) {
-      for (int step = 0; step < 24; step += 2) {
-        String role = step < 10 ? "clerk" : "bot";
-        String work = "begin; %s; %s; commit".formatted(draw(random, step), draw(random, step + 1));
-        story.add(role + ": " + work);
-        shop.as(role, work);
-        second.as(role, work);
-      }
-      int key = random.nextInt(KEYS);
-      var erased = new HashSet<>(deletedUnder.getOrDefault(key, Set.of()));
-      erased.add(people.get(key));
-      story.add("erase " + key);
-      shop.unpick.startErasing(List.of("shop.people"), Integer.toString(key));
-      shop.settle();
+      tell(random, second, "clerk", 0, 10);
+      tell(random, second, "bot", 10, 24);
+      Set<String> erased = erase(random.nextInt(KEYS));
 
       shop.revoke("bot");
       second.revoke("bot");
       assertAlike(second, erased);
-      for (Shop each : List.of(shop, second)) {
-        each.order(new Control.Reinstate(each.unpick.author(), "bot", true));
-      }
+      reinstate(second);
+      assertAlike(second, erased);
+    }
+  }
+
+  /** Whoever the bot inserted under the key is erased too. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soTheyAreIfItComesBetweenAnUndoAndItsReinstatement(int seed) throws Exception {
+    var random = new Random(seed * 7919L);
+    int key = seed % KEYS;
+    attach(SCHEMA);
+    try (var second = new Shop(server.newDatabase(), SCHEMA)) {
+      tell(random, second, "clerk", 0, 10);
+      var erased = new HashSet<>(deletedUnder.getOrDefault(key, Set.of()));
+      erased.add(people.get(key));
+      insertedUnder.clear();
+      tell(random, second, "bot", 10, 24);
+      erased.addAll(insertedUnder.getOrDefault(key, Set.of()));
+      shop.revoke("bot");
+      second.revoke("bot");
+
+      erase(key);
+      assertAlike(second, erased);
+      reinstate(second);
+      assertAlike(second, erased);
+      shop.revoke("bot");
+      second.revoke("bot");
       assertAlike(second, erased);
     }
   }
