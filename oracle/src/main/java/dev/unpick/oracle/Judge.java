@@ -61,7 +61,10 @@ final class Judge {
       cause = asking.cause();
       question = asking.question();
     }
-    return cause == null ? right : right.asking(cause, orders.keeps(question));
+    Judgement asked = cause == null ? right : right.asking(cause, orders.keeps(question));
+    return cause == null || asked.kept()
+        ? new PostingAnswers(deployed, subject, orders).weigh(asked)
+        : asked;
   }
 
   private Judgement weigh(Subject subject) {

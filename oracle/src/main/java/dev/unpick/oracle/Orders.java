@@ -50,7 +50,8 @@ final class Orders {
       this.repair = repair;
       this.given = given;
       verdict = given.verdict();
-      amendment = given.amendment();
+      // An amendment of an action whose citation is in doubt is an answer, like a replacement.
+      amendment = given.amendment() && !(verdict.choice() == Choice.EDIT && verdict.seen() == 0);
     }
 
     static void write(Encoder out, Order order) {
@@ -168,6 +169,17 @@ final class Orders {
     boolean isReplaced() {
       int answer = last(order -> order.is(Choice.ANSWERED));
       return last(Order::givesInput) >= Math.max(0, answer);
+    }
+
+    /**
+     * Whether somebody who was asked about it has given it an input.
+     *
+     * @param droppedCitations the repairs in which an earlier release let any amendment count so
+     */
+    boolean isVouchedFor(LongPredicate droppedCitations) {
+      return givers().stream()
+          .anyMatch(
+              it -> it.is(Choice.REPLACE) || it.answers() || droppedCitations.test(it.repair));
     }
 
     String input(String offered) {

@@ -15,10 +15,7 @@ record RestoredRows(World world, Rulings rulings, Deployed deployed) {
   Judgement weigh(Subject subject, Judgement replayed) {
     Revision latest = subject.recorded().latest();
     Doubt claimed = latest != null && latest.restoresIncompleteRow() ? latest.doubt() : null;
-    if (claimed == null
-        && latest != null
-        && !rulings.verdicts.names(subject.id())
-        && restoresOlderRow(subject, replayed.run())) {
+    if (claimed == null && latest != null && restoresOlderRow(subject, replayed.run())) {
       return new Judgement(
           replayed.run(),
           Cause.ROW_INCOMPLETE,

@@ -233,7 +233,7 @@ final class Trial {
     if (run.status() == Run.Status.FAILED && (first.isCancelled() || keptRun().isDone())) {
       return Cause.NOW_THROWS;
     }
-    if (!orders.isReplaced() && !isEdit() && deployed.outgrowsCitations(subject, run)) {
+    if (!isVouchedFor() && !isEdit() && deployed.outgrowsCitations(subject, run)) {
       return Cause.CITED_READ_CHANGED;
     }
     return run.status() == Run.Status.FAILED && isCall() ? Cause.CALL_FAILED : null;
@@ -289,7 +289,7 @@ final class Trial {
     if ((cause == Cause.NOW_REJECTED || cause == Cause.NOW_THROWS) && !code(input).isFact()) {
       kept.approach(offered);
     } else if (cause == Cause.CITED_READ_CHANGED
-        && !orders.isReplaced()
+        && !isVouchedFor()
         && !isEdit()
         && !code(input).isFact()) {
       kept.approachButForCitations(offered);
@@ -338,7 +338,7 @@ final class Trial {
         && orders.keeps(doubt.seen())
         && Runs.sameResults(KeptWrites.onceKept(shown.run()), results)
         && holdsToday(shown.run())
-        && citations.size() == (orders.isReplaced() ? 0 : first.reads().citations().size())
+        && citations.size() == (isVouchedFor() ? 0 : first.reads().citations().size())
         && world.stillShows(citations);
   }
 
@@ -349,7 +349,20 @@ final class Trial {
   }
 
   private boolean citationsHold() {
-    return orders.isReplaced() || world.stillShows(first.reads().citations());
+    return isVouchedFor() || world.stillShows(first.reads().citations());
+  }
+
+  /** Only an action without an era can have been amended under release 0.7.0 or an earlier one. */
+  private boolean isVouchedFor() {
+    return orders.isVouchedFor(
+        repair ->
+            !subject.action().era().isRecorded()
+                && subject.recorded().revisions().stream()
+                    .anyMatch(
+                        it ->
+                            it.repair() == repair
+                                && it.run().isDone()
+                                && it.run().reads().citations().isEmpty()));
   }
 
   private boolean isCall() {

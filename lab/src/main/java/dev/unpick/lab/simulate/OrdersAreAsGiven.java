@@ -143,7 +143,10 @@ final class OrdersAreAsGiven implements Checker {
     if (words.decision == null) {
       Amendment amendment = words.amendments.get(action);
       require(amendment != null, () -> "Nobody ordered " + recorded);
-      return verdictOf(Objects.requireNonNull(amendment));
+      Ruling.Verdict given = verdictOf(Objects.requireNonNull(amendment));
+      return given.edits() && recorded.answers()
+          ? Ruling.Verdict.replace(action, given.input())
+          : given;
     }
     return switch (words.decision.choice()) {
       case "keep" -> new Ruling.Verdict(action, Choice.KEEP, "", recorded.seen());

@@ -60,11 +60,17 @@ public record Doubt(
      */
     WRONG_ROW,
     /** Its author may not have been told of a repair. Its replay's results count. */
-    MAYBE_STALE;
+    MAYBE_STALE,
+    /** It is a posting whose sender has taken another answer. Its replay's results count. */
+    ANSWER_CHANGED;
 
     /** Whether the action is replayed as if nothing were asked. */
     public boolean isAside() {
-      return this == MAYBE_SLIPPED || this == RUN_LOST || this == WRONG_ROW || this == MAYBE_STALE;
+      return this == MAYBE_SLIPPED
+          || this == RUN_LOST
+          || this == WRONG_ROW
+          || this == MAYBE_STALE
+          || this == ANSWER_CHANGED;
     }
   }
 

@@ -65,7 +65,15 @@ public record Ruled(
     return undo != null || "".equals(answer);
   }
 
-  /** Whether somebody vouches for its input. */
+  /**
+   * Whether somebody has given it an input in answer to a question, and so vouches for what its
+   * author had read. Whoever amends it out of the blue has been shown no wrong read.
+   */
+  public boolean isVouchedFor() {
+    return edits.stream().anyMatch(edit -> edit.choice() != Choice.EDIT || edit.answers());
+  }
+
+  /** Whether an order changes its input. */
   public boolean isReplaced() {
     return inputs() > 0;
   }

@@ -373,6 +373,11 @@ public sealed interface Ruling {
       return new Verdict(action, Choice.EDIT, changes, 1);
     }
 
+    /** Answers a question with changes to some members of an input. */
+    public static Verdict replace(ActionId action, String changes) {
+      return new Verdict(action, Choice.EDIT, changes, 0);
+    }
+
     /** Answers that an action is to run on the right values, with its input as it is. */
     public static Verdict rerun(ActionId action) {
       return new Verdict(action, Choice.EDIT, NO_CHANGES, 0);
@@ -449,7 +454,7 @@ public sealed interface Ruling {
     }
   }
 
-  /** What a verdict does. A new input also drops the citations: the decider vouches. */
+  /** What a verdict does. An answer with an input also drops the citations: the decider vouches. */
   enum Choice {
     KEEP,
     UNDO,

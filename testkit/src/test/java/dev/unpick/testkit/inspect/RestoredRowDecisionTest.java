@@ -2,6 +2,9 @@ package dev.unpick.testkit.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.ActionId;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.Inspector;
@@ -9,19 +12,52 @@ import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class RestoredRowDecisionTest {
-  @Test
-  void theQuestionAboutARevokedDeleteIsListed() {
-    Table before = Table.of("shop", "item");
+  private final Table before = Table.of("shop", "item");
+  private final Table after = Table.of("shop", "item");
+  private final TestCluster test;
+
+  RestoredRowDecisionTest() {
     before.text("name");
-    Table after = Table.of("shop", "item");
     after.text("name");
     after.text("note");
-    TestCluster test = TestCluster.of(Service.named("shop").tables(before).build());
+    test = TestCluster.of(Service.named("shop").tables(before).build());
     test.as("ann").insert(before, "tea", Map.of("name", "Tea"));
+  }
+
+  @Test
+  void aDeleteThatAnAmendmentUndoesIsAskedAboutToo() {
+    ActionId delete = test.as("ann").delete(before, "tea").action();
+    test.deploy(Service.named("shop").tables(after).build());
+
+    test.amend(Amendment.undo(delete));
+
+    assertThat(test.decisions()).hasSize(1);
+    long seen = test.decisions().getFirst().doubt().seen();
+    test.decide(new Ruling.Verdict(delete, Ruling.Choice.KEEP, "", seen));
+    assertThat(test.decisions()).isEmpty();
+    assertThat(test.exists(after, "tea")).isTrue();
+  }
+
+  @Test
+  void soIsOneBetweenTheFieldsReleaseAndItsBackfill() {
+    test.as("ann").insert(before, "milk", Map.of("name", "Milk"));
+    test.deploy(Service.named("shop").tables(after).build());
+    test.as("bot").delete(after, "tea");
+    test.as("ann").upsert(after, "milk", Map.of("note", "Fresh"));
+
+    test.revoke("bot");
+
+    assertThat(test.exists(after, "tea")).isTrue();
+    KnownBug.stillBreaks(() -> assertThat(test.decisions()).hasSize(1));
+  }
+
+  @Test
+  void theQuestionAboutARevokedDeleteIsListed() {
     test.as("bot").delete(before, "tea");
     test.deploy(Service.named("shop").tables(after).build());
 

@@ -17,6 +17,7 @@ import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.Transaction;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Changes;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
@@ -115,7 +116,9 @@ final class AmendmentCheck {
     if (changes.equals("{}") && stored.current().isDone() && stored.standing().doubt() == null) {
       throw new IllegalArgumentException("The amendment of " + id + " names nothing to change");
     }
-    return Ruling.Verdict.amend(id, changes)
+    Doubt doubt = stored.standing().doubt();
+    boolean vouches = doubt != null && doubt.cause() == Doubt.Cause.CITED_READ_CHANGED;
+    return (vouches ? Ruling.Verdict.replace(id, changes) : Ruling.Verdict.amend(id, changes))
         .having(replacements.snapshot(action, stored.standing(), Changes.apply(input, changes), 0));
   }
 

@@ -54,8 +54,7 @@ final class Judge {
       return null;
     }
     Revision outcome =
-        RestoredRows.questioned(
-            judged, replayContext.stored, orders.doesMoreThanKeep(), replayContext.setting, source);
+        RestoredRows.questioned(judged, replayContext.stored, replayContext.setting, source);
     return replayContext.isRecoded()
             && orders.isNone()
             && Outcomes.areSame(replayContext.action, outcome, published)

@@ -1,7 +1,6 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.model.history.Revised;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
 import java.util.List;
 
@@ -26,11 +25,5 @@ record LogChange(List<VerdictLog.Entry> given, VerdictLog before, VerdictLog aft
 
   boolean retries() {
     return given.stream().anyMatch(entry -> entry.verdict().isRetry());
-  }
-
-  /** Whether it undoes the action, or has it run again. */
-  boolean doesMoreThanKeep() {
-    return !given.isEmpty()
-        && after.beyond(before).anyMatch(entry -> entry.verdict().choice() != Ruling.Choice.KEEP);
   }
 }

@@ -15,6 +15,7 @@ import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruled;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -120,9 +121,26 @@ final class ReplayContext {
     return run;
   }
 
-  /** Whoever replaces an input vouches for it, so nothing is cited any more. */
+  /** None once somebody vouches for its input. */
   List<Reads.Remote> citations() {
-    return ruled.isReplaced() ? List.of() : action.run().reads().citations();
+    List<Reads.Remote> cited = action.run().reads().citations();
+    return cited.isEmpty() || ruled.isVouchedFor() || hasLostCitationsToAnAmendment()
+        ? List.of()
+        : cited;
+  }
+
+  /** Up to release 0.7.0 each amendment dropped them, and did not say whether it was an answer. */
+  private boolean hasLostCitationsToAnAmendment() {
+    for (Revision revision : stored.revisions()) {
+      Ruled then = revision.verdicts().sum();
+      if (revision.run().isDone()
+          && revision.run().reads().citations().isEmpty()
+          && !then.isVouchedFor()
+          && !Collections.disjoint(then.edits(), ruled.edits())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The reads of a run, with what the action cites now. */

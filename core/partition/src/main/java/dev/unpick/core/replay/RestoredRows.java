@@ -33,12 +33,11 @@ final class RestoredRows {
         : revision;
   }
 
-  /** A revision, with the question if it is due. It is not if the repair was told what to do. */
-  static Revision questioned(
-      Revision revision, Revised stored, boolean ordered, Setting setting, Source source) {
+  /** A revision, with the question if it is due. */
+  static Revision questioned(Revision revision, Revised stored, Setting setting, Source source) {
     AddedFields added = setting.schema().addedFields();
     Position position = stored.action().position();
-    if (!added.anyAfter(position) || revision.doubt() != null || ordered) {
+    if (!added.anyAfter(position) || revision.doubt() != null) {
       return revision;
     }
     List<RowRef> rows = restored(beforeQuestion(stored), revision.run(), source);

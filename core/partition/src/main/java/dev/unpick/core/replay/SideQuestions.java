@@ -35,6 +35,10 @@ final class SideQuestions {
     }
     // A keep of one question answers no other.
     Doubt asked = asked(replayContext.orders.after(), replayContext.ruled);
+    Doubt answer = asked == null || asked.kept() ? TakenAnswers.question(replayContext, run) : null;
+    if (answer != null) {
+      return answer;
+    }
     if (asked != null && (slip == null || !asked.kept())) {
       return asked;
     }

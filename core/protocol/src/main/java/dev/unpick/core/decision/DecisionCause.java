@@ -24,6 +24,7 @@ public enum DecisionCause {
   READ_LOST("Looked up %s, and a resume or a restore has lost that write"),
   WRONG_ROW("May rest on %s, which was wrong"),
   MAYBE_STALE("May rest on a read that had been repaired, since its task is shared"),
+  ANSWER_CHANGED("Is a posting that now answers otherwise, and its sender has the earlier answer"),
 
   LATE("Should have gone out, but it is now late"),
   NO_COMPENSATION("Went out wrong, and cannot be taken back automatically"),
@@ -55,6 +56,11 @@ public enum DecisionCause {
   private static final Option KEEP_AS_RESTORED =
       new Option(
           "keep", "You have filled the field in, or the row needs no value. Nothing else changes.");
+  private static final Option KEEP_AS_ANSWERED =
+      new Option(
+          "keep",
+          "You have amended the action that took its answer, or that needs no change. Nothing else"
+              + " changes.");
   private static final Option KEEP_AS_EARLIER =
       new Option("keep", "It came before the order, or is sound all the same. Nothing changes.");
   private static final Option KEEP_WRITTEN =
@@ -174,6 +180,7 @@ public enum DecisionCause {
       case HANDLER_MISSING -> List.of(KEEP, UNDO);
       case MAYBE_SLIPPED -> List.of(KEEP_AS_EARLIER, UNDO);
       case ROW_INCOMPLETE -> List.of(KEEP_AS_RESTORED);
+      case ANSWER_CHANGED -> List.of(KEEP_AS_ANSWERED);
       case READ_LOST -> List.of(KEEP, RUN_ON_WHAT_IS_LEFT, UNDO, REPLACE);
       case CODE_UNKEPT -> List.of(RUN_AS_LOADED, KEEP, UNDO, REPLACE);
       case TOO_DEEP -> List.of(RUN, KEEP_UNRUN, UNDO);
