@@ -128,13 +128,6 @@ public final class Incarnation {
     return first <= last ? Optional.of(new Window(first, last)) : Optional.empty();
   }
 
-  /** The coordinator alone, as far as the backup has it. Empty unless that is after a time. */
-  public Optional<Cut> coordinatorAfter(long micros) {
-    return Optional.ofNullable(progress().get(Catalog.COORDINATOR))
-        .filter(last -> last.through() > micros)
-        .map(last -> new CutPlanner(this, last.through(), CutPlanner.Purpose.COORDINATOR).plan());
-  }
-
   /** Oldest first. */
   public List<Window> windows() {
     return latest().map(this::windowsUpTo).orElse(List.of());

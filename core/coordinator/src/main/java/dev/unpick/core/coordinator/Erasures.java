@@ -4,15 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage;
+import dev.unpick.core.coordinator.ErasureTables.PartId;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
-import dev.unpick.core.state.StateTable;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.ErasureCommand.Order;
 import dev.unpick.model.api.ErasureCommand.Part;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Encoder;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
@@ -42,8 +40,7 @@ final class Erasures {
 
   final ErasureEndings endings;
 
-  private final StateTable<Long, Order> orders;
-  private final StateTable<PartId, Part> parts;
+  private final ErasureTables tables;
   private final Register<Books> books;
 
   /** By partition, the stamps of the orders that are not retired, oldest first. */
@@ -61,12 +58,6 @@ final class Erasures {
 
   private IntPredicate isSilent = _ -> true;
 
-  private record PartId(long stamp, int partition) {
-    byte[] key() {
-      return new Encoder().fixed(stamp).number(partition).toBytes();
-    }
-  }
-
   /**
    * @param retired the orders up to this id have no keys any more
    * @param cleared unused since release 0.7.0, whose restore still reads it
@@ -76,15 +67,7 @@ final class Erasures {
       long last, long retired, long tidiedMicros, Map<Integer, Long> cleared, long settled) {}
 
   Erasures(Staging staging) {
-    orders =
-        staging.table(
-            Spaces.CONTROL,
-            Tables.Control.ERASURES,
-            id -> Keys.of(id.longValue()),
-            Codec.json(Order.class));
-    parts =
-        staging.table(
-            Spaces.CONTROL, Tables.Control.ERASURE_KEYS, PartId::key, Codec.json(Part.class));
+    tables = new ErasureTables(staging);
     books =
         staging.register(
             Spaces.CONTROL,
@@ -144,7 +127,7 @@ final class Erasures {
   }
 
   Order order(long id) {
-    return requireNonNull(orders.get(id));
+    return requireNonNull(tables.orders.get(id));
   }
 
   /** Gives an order the next id. */
@@ -152,24 +135,16 @@ final class Erasures {
     Books old = books.get();
     Order order = given.as(old.last + 1, null);
     books.set(new Books(order.id(), old.retired, old.tidiedMicros, old.cleared, old.settled));
-    orders.put(order.id(), order);
-    byPartition.forEach((partition, part) -> parts.put(new PartId(part.stamp(), partition), part));
+    tables.orders.put(order.id(), order);
+    byPartition.forEach(
+        (partition, part) -> tables.parts.put(new PartId(part.stamp(), partition), part));
     index(order);
     return order;
   }
 
   /** Null once it is retired. */
   @Nullable Map<Integer, Part> partsOf(Order order) {
-    if (order.retiredMicros() != null) {
-      return null;
-    }
-    var all = new TreeMap<Integer, Part>();
-    order.partitions().forEach(it -> all.put(it, partOf(order.stamp(), it)));
-    return all;
-  }
-
-  private Part partOf(long stamp, int partition) {
-    return requireNonNull(parts.get(new PartId(stamp, partition)));
+    return tables.partsOf(order);
   }
 
   /** One question covers all that are missing by now, whichever partitions have heard of them. */
@@ -202,7 +177,7 @@ final class Erasures {
     Lineage.Footing footing = heard.get(partition);
     List<Long> all = stamps.getOrDefault(partition, List.of());
     int next = footing == null ? all.size() : all.lastIndexOf(footing.erasure()) + 1;
-    return next == all.size() ? null : partOf(all.get(next), partition);
+    return next == all.size() ? null : tables.partOf(all.get(next), partition);
   }
 
   /** No stamp, while it is not known whether the partition lacks an order. */
@@ -248,9 +223,9 @@ final class Erasures {
     for (Order order : retiring) {
       settled = Math.max(settled, order.stamp());
       liveStamps.remove(order.stamp());
-      orders.put(order.id(), order.as(order.id(), now));
+      tables.orders.put(order.id(), order.as(order.id(), now));
       for (int partition : order.partitions()) {
-        parts.put(new PartId(order.stamp(), partition), null);
+        tables.parts.put(new PartId(order.stamp(), partition), null);
         stampsOf(partition).removeFirst();
       }
     }
