@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Journal;
+import dev.unpick.attach.journal.Layouts;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
@@ -61,8 +62,7 @@ public final class Reading {
   }
 
   private void requireNoLoss(Journal packed, Synced state) throws SQLException {
-    if (packed.hasLost(new Sync.Mark(state.number(), state.micros()))
-        || packed.hasLost(state.reached())) {
+    if (hasLost(packed, state)) {
       LostSteps.report(sql, journal, partition);
       throw new CommandFailure(
           "The database has lost transactions that Unpick has recorded, as after a restore or a"
@@ -71,12 +71,23 @@ public final class Reading {
     }
   }
 
+  private static boolean hasLost(Journal packed, Synced state) throws SQLException {
+    return packed.hasLost(new Sync.Mark(state.number(), state.micros()))
+        || packed.hasLost(state.reached());
+  }
+
   private static long sharedThrough(Sql sql) throws SQLException {
     return sql.number("select shared_through from unpick.reading");
   }
 
-  /** The last number that another cluster than this one, or a lost history, may have read. */
+  /**
+   * The last number that another cluster than this one, or a lost history, may have read. If the
+   * database has gone back, even what waits in its inbox may have been.
+   */
   public static long sharedThrough(Sql sql, long journal, Synced cluster) throws SQLException {
+    if (cluster.journal() == journal && hasLost(new Journal(sql, new Layouts(sql)), cluster)) {
+      return Long.MAX_VALUE;
+    }
     long same =
         sql.number(
             "select count(*) from unpick.reading where (claim, history) = (?, ?) and recorded <= ?",

@@ -131,8 +131,6 @@ public final class InboxReader {
         // What follows is no part of the undo: it stands, or is undone, like anybody's work.
         end(true);
         beganMicros = micros;
-      } else if (said.equals("rewrite")) {
-        sent.rewriting(marked);
       } else if (said.equals("layout")) {
         early.releaseAll();
         layouts.reach(sql, marked);
@@ -157,7 +155,7 @@ public final class InboxReader {
       unreadable = layout == null ? "the table with the oid " + entry.rel() : layout.name();
       unread.add(entry.place());
       if (layout != null && sends) {
-        sent.couldNotRead(layout);
+        sent.note(layout, Sending.Obstacle.UNREADABLE);
       }
     }
   }

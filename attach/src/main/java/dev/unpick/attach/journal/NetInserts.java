@@ -7,14 +7,22 @@ import java.util.List;
 /**
  * Finds the rows that each waiting transaction has inserted and left standing, in the tables that
  * send theirs. It follows a row from tuple to tuple, since its key may change, and does so in the
- * database, since a transaction may be larger than the adapter's memory.
+ * database, since a transaction may be larger than the adapter's memory. A tuple is a place in one
+ * file, and a rewrite gives the table another.
  */
 final class NetInserts {
-  private static final String NONE = "select '' as place, false as sends where false";
+  /** What an entry is to its transaction's new rows. */
+  enum Outcome {
+    NONE,
+    /** The last change of a row that it inserted and left standing. */
+    SENT,
+    /** The last that can be followed, since the table was then rewritten and changed again. */
+    REWRITTEN
+  }
 
   private NetInserts() {}
 
-  /** A query for the place of each such row's last change, with {@code sends} true. */
+  /** A query for the place of each such row's last change, with its {@link Outcome}. */
   static String query(Sql sql, Layouts layouts, String floor) throws SQLException {
     List<String> tables =
         sql.texts(
@@ -24,7 +32,7 @@ final class NetInserts {
             """,
             layouts.sendingTables());
     if (tables.isEmpty()) {
-      return NONE;
+      return "select '' as place, '' as outcome where false";
     }
     // The planner takes the inbox for nearly empty, and would compare each entry with every other.
     sql.run("set local enable_nestloop = off");
@@ -32,15 +40,20 @@ final class NetInserts {
     // otherwise read them all again for each time that one row was updated.
     return """
     with recursive changes as materialized (
-        select place, boot, xid, rel, old_tuple, new_tuple from unpick.waiting
+        select place, turn, boot, xid, rel, split_part(abridged, '@', 2) as file, old_tuple, new_tuple from unpick.waiting
         where xid >= '%s'::xid8 and rel = any ('{%s}'::oid[]) and role is not null),
       of_new_rows as (
         select * from changes where case when old_tuple is null then true end
         union select later.* from of_new_rows own join (select * from changes where old_tuple is not null) later
-          on (later.boot, later.xid, later.rel, later.old_tuple) = (own.boot, own.xid, own.rel, own.new_tuple))
-    select place, true as sends from of_new_rows own where new_tuple is not null and not exists (
+          on (later.boot, later.xid, later.rel, later.file, later.old_tuple) = (own.boot, own.xid, own.rel, own.file, own.new_tuple)),
+      files as (
+        select boot, xid, rel, file, max(turn) as turn from changes where old_tuple is not null group by boot, xid, rel, file)
+    select place, case when bool_or(files.file <> own.file and files.turn > own.turn) then 'REWRITTEN' else 'SENT' end as outcome
+    from of_new_rows own left join files using (boot, xid, rel)
+    where new_tuple is not null and not exists (
       select from changes later
-      where (later.boot, later.xid, later.rel, later.old_tuple) = (own.boot, own.xid, own.rel, own.new_tuple))
+      where (later.boot, later.xid, later.rel, later.file, later.old_tuple) = (own.boot, own.xid, own.rel, own.file, own.new_tuple))
+    group by place
     """
         .formatted(floor, String.join(",", tables));
   }

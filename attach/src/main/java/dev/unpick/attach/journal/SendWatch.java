@@ -7,18 +7,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
-/** Follows one transaction's entries, and finds where its {@link NetInserts} cannot be trusted. */
+/** Follows one transaction's entries, and finds the {@link NetInserts} that cannot be trusted. */
 final class SendWatch {
+  /** Deletes in the partitions of one table, by a trigger or by the statement itself. */
+  private record Departure(String table, boolean byTrigger) {}
+
   private final Map<Long, Unsent> unsent = new TreeMap<>();
-  private final Set<Long> insertedIn = new HashSet<>();
-  private final Set<Long> rewritten = new HashSet<>();
 
-  /** By table, why its new rows can no longer be told from its old ones. */
-  private final Map<Long, Obstacle> untraced = new HashMap<>();
+  /** The partition of the last delete of a sent row, until an insert has followed. */
+  private final Map<Departure, Long> departures = new HashMap<>();
 
-  private @Nullable Layout justDeletedFrom;
+  /** The partitions in which a row that may have moved there is changed again. */
+  private final Set<Long> untraced = new HashSet<>();
+
   private boolean isAdapters;
 
   /** An undo sends nothing, nor does its moving of rows to other partitions. */
@@ -26,44 +28,48 @@ final class SendWatch {
     isAdapters = true;
   }
 
-  /** Every row of the table is about to get another tuple. */
-  void rewriting(long rel) {
-    if (insertedIn.contains(rel)) {
-      rewritten.add(rel);
-    }
-  }
-
   /** Takes each change of a row in turn, and returns whether it sends that. */
   boolean sends(Layout table, Inbox.Entry entry) {
-    Layout left = justDeletedFrom;
-    boolean inserts = entry.oldTuple().isEmpty();
-    justDeletedFrom = entry.newTuple().isEmpty() && table.isSent() ? table : null;
+    boolean mayHaveMoved = mayHaveMoved(table, entry);
     if (isAdapters || !table.isSent()) {
       return false;
     }
-    if (inserts) {
-      insertedIn.add(table.rel());
-      // PostgreSQL shows an update that moves a row as a delete and then an insert.
-      if (left != null && left.rel() != table.rel() && areSiblings(left, table)) {
-        untraced.put(table.rel(), Obstacle.MOVED);
+    if (entry.outcome() == NetInserts.Outcome.NONE) {
+      if (mayHaveMoved) {
+        untraced.add(table.rel());
       }
-    } else if (rewritten.contains(table.rel())) {
-      untraced.put(table.rel(), Obstacle.REWRITTEN);
+      return false;
     }
-    Obstacle doubt = untraced.get(table.rel());
-    if (doubt != null) {
-      unsent.putIfAbsent(table.id(), new Unsent(table, doubt));
+    if (entry.outcome() == NetInserts.Outcome.REWRITTEN) {
+      note(table, Obstacle.REWRITTEN);
+    } else if (mayHaveMoved || untraced.contains(table.rel())) {
+      note(table, Obstacle.MOVED);
+    } else {
+      return true;
     }
-    return entry.sends() && doubt == null;
+    return false;
   }
 
-  private static boolean areSiblings(Layout one, Layout other) {
-    List<String> above = one.ancestors().stream().map(Layout.Ancestor::name).toList();
-    return other.ancestors().stream().anyMatch(it -> above.contains(it.name()));
+  /**
+   * PostgreSQL shows an update that moves a row as a delete and then an insert. The application's
+   * triggers can write anything between the two.
+   */
+  private boolean mayHaveMoved(Layout table, Inbox.Entry entry) {
+    boolean moved = false;
+    for (Layout.Ancestor above : table.ancestors()) {
+      var departure = new Departure(above.name(), entry.byTrigger());
+      if (entry.oldTuple().isEmpty()) {
+        Long left = departures.remove(departure);
+        moved |= left != null && left != table.rel();
+      } else if (entry.newTuple().isEmpty() && table.isSent()) {
+        departures.put(departure, table.rel());
+      }
+    }
+    return moved;
   }
 
-  void couldNotRead(Layout table) {
-    unsent.putIfAbsent(table.id(), new Unsent(table, Obstacle.UNREADABLE));
+  void note(Layout table, Obstacle why) {
+    unsent.putIfAbsent(table.id(), new Unsent(table, why));
   }
 
   List<Unsent> unsent() {

@@ -37,8 +37,12 @@ set search_path = pg_catalog, pg_temp set enable_seqscan = off as $$
 declare
   due text := current_setting('unpick.turn', true);
 begin
-  if tg_relid <> 'unpick.due_turns'::regclass then
-    if due is distinct from 'due' then
+  if current_setting('transaction_read_only')::boolean then
+    -- It has been made so since its last write, whose turn has to do.
+    return null;
+  elsif tg_relid <> 'unpick.due_turns'::regclass then
+    -- A subscription may not fire deferred triggers. Only a key is worth that risk, and its trigger has no argument.
+    if due is distinct from 'due' and (tg_nargs = 0 or current_setting('session_replication_role') <> 'replica') then
       due := set_config('unpick.turn', 'due', true);
       insert into unpick.due_turns default values;
     end if;
@@ -47,7 +51,8 @@ begin
     delete from unpick.due_turns where ctid = new.ctid;
   else
     due := set_config('unpick.turn', '', true);
-    perform unpick.mark('turn', 0);
+    insert into unpick.inbox (turn, xid, at, statement, new, boot, began)
+      values (pg_current_wal_insert_lsn() - '0/0', pg_current_xact_id(), clock_timestamp(), 'turn', '0', pg_postmaster_start_time(), now());
   end if;
   return null;
 end $$;
@@ -203,7 +208,7 @@ declare
     pg_catalog.pg_current_wal_insert_lsn(), pg_catalog.clock_timestamp(), pg_catalog.pg_postmaster_start_time(), pg_catalog.now(),
     tg_relid, old.ctid, new.ctid, tg_nargs::boolean or nested, pg_catalog.pg_trigger_depth() operator(pg_catalog.>) 1,
     unpick.admitted(), caller, pg_catalog.current_setting('unpick.receipts', true), %s)::unpick.entry$$;
-  images constant text := $$pg_catalog.concat(old), pg_catalog.concat(new), ''$$;
+  images constant text := $$pg_catalog.concat(old), pg_catalog.concat(new), pg_catalog.concat('@', pg_catalog.pg_relation_filenode(tg_relid))$$;
   updated constant text := $$pg_catalog.current_setting('search_path'), said, $$;
   body constant text := format($$
     declare
@@ -238,7 +243,7 @@ declare
       end if;
       return new;
     end$$,
-    format(entry, updated || 'images[1], images[2], images[3]'), format(entry, updated || images), format(entry, 'null, null, ' || images));
+    format(entry, updated || $$images[1], images[2], pg_catalog.concat(images[3], '@', pg_catalog.pg_relation_filenode(tg_relid))$$), format(entry, updated || images), format(entry, 'null, null, ' || images));
 begin
   execute format('create or replace function unpick.capture_plain() returns trigger language plpgsql security definer as %L', body);
   execute format($$create or replace function unpick.capture_dated() returns trigger language plpgsql security definer ${PINNED} as %L$$, body);

@@ -13,8 +13,6 @@ begin
     end if;
   end if;
   if tg_event = 'table_rewrite' then
-    perform unpick.mark('rewrite', pg_event_trigger_table_rewrite_oid()::bigint)
-      from unpick.rules where name = unpick.name_of(pg_event_trigger_table_rewrite_oid()) and body ? 'send';
     perform unpick.watch(pg_event_trigger_table_rewrite_oid(),
       case when pg_event_trigger_table_rewrite_reason() & 4 = 0 or unpick.only_casts(unpick.callers()) then 'rewrite' else 'conversion' end);
   elsif tg_event = 'sql_drop' then

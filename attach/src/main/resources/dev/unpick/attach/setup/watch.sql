@@ -75,7 +75,9 @@ begin
       perform unpick.keep_trigger(target, '!unpick', 'after insert or update or delete on %s for each row', on_write,
         case when deferring then 'deferrable_key' end);
       if deferring or is_source then
-        perform unpick.keep_trigger(target, '~unpick', 'after insert or update or delete on %s for each row', 'unpick.take_turn');
+        perform unpick.keep_trigger(target, '~unpick',
+          'after insert or update or delete on %s for each row when (current_setting(''unpick.turn'', true) is distinct from ''due'')',
+          'unpick.take_turn', case when not deferring then 'source' end);
       elsif watched and exists (select from pg_trigger where (tgrelid, tgname) = (target, '~unpick')) then
         execute format('drop trigger "~unpick" on %s', target);
       end if;

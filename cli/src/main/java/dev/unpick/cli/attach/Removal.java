@@ -53,7 +53,7 @@ final class Removal {
       recorded = partition.apply(Sync.detaching()).numberIn(journal);
     } finally {
       warn(
-          "These rows may have been sent by another cluster, or in history that is lost",
+          "These rows may have been sent already, before a restore or by another cluster",
           unsent.between(recorded, sharedThrough));
       warn(
           "These rows were waiting to be sent, and never will be",

@@ -106,7 +106,7 @@ class OrderOfChangesTest extends OnPostgres {
     attach("create table t (id int primary key initially deferred)");
     shop.admin.script("begin; insert into t values (1); alter table t add note text; commit");
     assertThat(shop.faults()).isEmpty();
-    assertThat(shop.rows("unpick.turns")).isEmpty();
+    assertThat(shop.rows("unpick.due_turns")).isEmpty();
   }
 
   private List<String> rowsAfterAnInsertThatWaited(String key) throws Exception {

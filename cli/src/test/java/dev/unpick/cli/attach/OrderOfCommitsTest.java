@@ -40,6 +40,23 @@ class OrderOfCommitsTest extends WithRules {
   }
 
   @Test
+  void aTransactionThatIsMadeReadOnlyAfterItsWriteCommits() throws Exception {
+    open();
+    shop.as("bot", "begin;" + BAD_TEA, "set transaction read only", "commit");
+    shop.revoke("bot");
+    assertThat(shop.rows("items")).contains("(tea,100,99)");
+  }
+
+  /** From PostgreSQL 16 on, a subscription that queued one would fail. */
+  @Test
+  void aReplicaQueuesNoDeferredTrigger() throws Exception {
+    open();
+    shop.admin.script("begin; set local session_replication_role = replica;" + BAD_TEA);
+    assertThat(shop.rows("unpick.due_turns")).isEmpty();
+    shop.admin.script("commit");
+  }
+
+  @Test
   void aTransactionTakesOneTurn_andMayStillAlterTheTable() throws Exception {
     open();
     shop.settle();

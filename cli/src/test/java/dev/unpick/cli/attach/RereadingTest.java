@@ -44,6 +44,10 @@ class RereadingTest extends WithRules {
     return shop.asked("outcome-unknown").stream().filter(it -> it.id().contains("card")).count();
   }
 
+  private void redate(int minutesAhead) throws SQLException {
+    shop.redate("?::timestamptz", shop.unpick.now().plusSeconds(60L * minutesAhead).toString());
+  }
+
   /** As the release that kept no reader left it. */
   private void upgradeFromFormat4() throws Exception {
     shop.admin.script("drop table unpick.reading; update unpick.installation set format = 4");
@@ -126,12 +130,12 @@ class RereadingTest extends WithRules {
   void theDatabasesClockDoesNotSayWhatARestoreRepeats(int minutesAhead) throws Exception {
     List<Group.Point> backup = backUp();
     orderAndBill("before", "jam");
-    shop.redate("at + ? * interval '1 minute'", minutesAhead);
+    redate(minutesAhead);
     shop.settle();
     restore(backup);
     shop.restartAdapter();
     orderAndBill("after", "jam");
-    shop.redate("at + ? * interval '1 minute'", minutesAhead);
+    redate(minutesAhead);
     shop.settle();
     assertThat(paid()).isEqualTo(Map.of("before", 50L, "after", 50L));
     assertThat(chargesAskedAbout()).isOne();

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is sent is a whole transaction's net inserts, and each is a call, a decision or listed. */
@@ -160,6 +161,9 @@ class SendsTest extends WithRules {
         """
         create table bills (id text, year int, pence int, primary key (id, year)) partition by list (year);
         create table old partition of bills for values in (1); create table new partition of bills default;
+        create table audit (said text);
+        create function audit() returns trigger language plpgsql as $$ begin insert into audit values (tg_op); return null; end $$;
+        create trigger audit after insert or delete on bills for each row execute function audit();
         """,
         "send:\n  old" + send + "  new" + send);
     run("biller", "insert into bills values ('ann', 1, 100), ('bob', 2, 50)");
@@ -169,24 +173,37 @@ class SendsTest extends WithRules {
     assertThat(groups()).isEqualTo(Map.of("+unsent:shop.new", 1L));
   }
 
-  @Test
-  void anOldBillThatARewriteGivesTheTupleOfANewOneIsNotSent() throws Exception {
-    open(
-        ShopSql.SCHEMA
-            + ORDER
-            + bill("gone", 1)
-            + bill("old", 7)
-            + "delete from bills where pence = 1",
-        ONLY_SENDS);
-    shop.admin.script("vacuum (index_cleanup on) bills");
-    shop.admin.script(
-        "begin;"
-            + bill("new", 200)
-            + "alter table bills add noise float default random();"
-            + "update bills set ord = ord; commit");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "NEW; alter table bills add noise float default random(); update bills set ord = ord |"
+            + " false",
+        "NEW; cluster bills using bills_pkey; update bills set id = concat('x', id) | false",
+        "NEW; cluster bills using bills_pkey | true",
+        "update bills set ord = ord; alter table bills alter ord type varchar(9); NEW | true",
+        "delete from bills; cluster bills using bills_pkey; NEW; update bills set id = 'x' | true"
+      })
+  void aRewriteSendsNoOldBill_andANewOneIsSentOrAskedAbout(String migration, boolean isSent)
+      throws Exception {
+    open(ShopSql.SCHEMA + ORDER + bill("zed", 1) + bill("old", 7), ONLY_SENDS);
+    shop.admin.script("begin;" + migration.replace("NEW", bill("new", 200)) + "; commit");
     shop.settle();
-    assertThat(paid()).doesNotContainKey("old");
-    assertThat(groups()).containsOnlyKeys("+unsent:shop.bills");
+    assertThat(paid()).isEqualTo(isSent ? Map.of("new", 200L) : Map.of());
+    assertThat(groups()).isEqualTo(isSent ? Map.of() : Map.of("+unsent:shop.bills", 1L));
+  }
+
+  @Test
+  void aRemovalAfterTheDatabasesRestoreDoesNotCallAChargedBillUnsent() throws Exception {
+    open(ShopSql.SCHEMA + ORDER, ONLY_SENDS);
+    shop.settle();
+    run("biller", bill("ann", 1));
+    shop.admin.script("create temp table backup as table unpick.small_entries");
+    shop.settle();
+    shop.admin.script("delete from unpick.journal; insert into unpick.small_entries table backup");
+    var said = new ArrayList<String>();
+    new Removal(shop::sync, said::add).run(shop.own(), Installation.require(shop.admin, "shop"));
+    assertThat(said).singleElement().asString().contains("may have been sent", "bills ann");
   }
 
   @Test
@@ -208,8 +225,13 @@ class SendsTest extends WithRules {
                 shop.as("clerk", "commit");
                 return true;
               });
-      new Removal(shop::sync, said::add).run(shop.own(), Installation.require(shop.admin, "shop"));
-      assertThat(committed.get()).isTrue();
+      try {
+        new Removal(shop::sync, said::add)
+            .run(shop.own(), Installation.require(shop.admin, "shop"));
+        assertThat(committed.get()).isTrue();
+      } finally {
+        thread.shutdownNow();
+      }
     }
     assertThat(said).singleElement().asString().contains("bills early", "bills late");
     assertThat(said.getFirst()).doesNotContain("bills sent");

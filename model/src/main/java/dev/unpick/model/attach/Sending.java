@@ -56,8 +56,8 @@ public record Sending(String table, long id, Target target, List<Row> rows) {
             "it has a character that Unicode lacks, is too large for the adapter's memory, or has"
                 + " columns that were altered with event triggers off. It is in unpick.unread";
         case MOVED ->
-            "it may only have been moved from another partition, which has sent it. The same goes"
-                + " for that transaction's later rows";
+            "it may only have been moved from another partition, which has sent it. Check which"
+                + " of that transaction's rows were sent";
         case REWRITTEN ->
             "that transaction inserted rows, rewrote the table and then changed rows, so its new"
                 + " rows cannot be told from the old. Check which of them were sent";
