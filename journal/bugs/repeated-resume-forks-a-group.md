@@ -12,3 +12,4 @@
   [a majority that a resume has left out](../what-replicas-cannot-know.md#k102-a-resume-beside-a-living-majority): they cannot tell that from a first survivor that died before it obeyed.
 - **Not chosen for it.** Halting all survivors, as `replica choose` does: that distrusts their disks, and an order that is cut short would leave a sound group halted.
 - **Tests.** `ResumeSimulationTest.aRepeatedResumeThatMeetsTheElectionOfTheFirstForksNothing`, and `RecoveryTest.anOperatorResumesOnlyAHaltedGroupAndOnlyWithoutTheDead`. Without the fix, 11 of the first one's 12 seeds never get a leader again. `norDoesOneOfFiveVoters` and `norDoesOneThatOvertakesTheFirst` failed in all 12 without the second.
+- **Since then,** promises are stored and end only by a word: see [K403](K403-a-resume-that-is-cut-short.md).

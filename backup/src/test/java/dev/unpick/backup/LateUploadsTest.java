@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.backup.objects.BackupException;
+import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -120,6 +121,24 @@ class LateUploadsTest {
 
     assertThatThrownBy(cluster.backup::latestCut).hasMessageContainingAll("damaged", "--at");
     cluster.assertRestores(cluster.backup.cutAt(Window.instant(sound)));
+  }
+
+  @Test
+  void norIsAMissingOne() throws IOException {
+    byte[] early = store.get(HEAD);
+    cluster.work();
+    cluster.groups.getLast().write(10);
+    cluster.ship(1);
+    cluster.ship(0);
+    store.put(HEAD, early);
+    Files.delete(
+        store.files().stream()
+            .filter(it -> it.toString().matches(".*/log/.*-b"))
+            .toList()
+            .getLast());
+
+    KnownBug.stillBreaks(
+        () -> assertThatThrownBy(cluster.backup::latestCut).hasMessageContaining("--at"));
   }
 
   private void assertLatestHas(long write) {

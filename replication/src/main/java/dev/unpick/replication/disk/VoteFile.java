@@ -13,12 +13,14 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
- * The current term, the vote cast in it, the lineage and the {@link Doubts}. They fill one disk
- * sector, which is overwritten in place: that takes one sync, and works on a full disk.
+ * The current term, the vote cast in it, the lineage, the {@link Doubts} and an {@link Abstention}.
+ * They fill one disk sector, which is overwritten in place: that takes one sync, and works on a
+ * full disk.
  *
  * <pre>
  * int CRC32C of the rest | int version | long term | int length | the vote | long lineage
- * | long forgotten | long rebooted | long blackout | long chosen | long parted | zeros
+ * | long forgotten | long rebooted | long blackout | long chosen | long parted
+ * | long awaited lineage | int length | who began that resume | zeros
  * </pre>
  */
 public final class VoteFile {
@@ -52,6 +54,11 @@ public final class VoteFile {
     }
   }
 
+  /** A promise to elect nobody until a resume's first survivor says what became of it. */
+  public record Abstention(long lineage, String first) {
+    public static final Abstention NONE = new Abstention(0, "");
+  }
+
   private final Path path;
   private final FailStop writes = new FailStop();
   private volatile Vote vote = new Vote(0, "");
@@ -59,6 +66,7 @@ public final class VoteFile {
   private volatile boolean isBehind;
   private volatile long lineage;
   private volatile Doubts doubts = Doubts.NONE;
+  private volatile Abstention abstention = Abstention.NONE;
 
   public VoteFile(Path directory) throws IOException {
     path = directory.resolve("vote");
@@ -103,6 +111,15 @@ public final class VoteFile {
     return isBehind;
   }
 
+  public Abstention abstention() {
+    return abstention;
+  }
+
+  public synchronized void saveAbstention(Abstention next) throws IOException {
+    abstention = next;
+    save(vote);
+  }
+
   public synchronized void save(Vote next) throws IOException {
     ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
     sector.putInt(0).putInt(VERSION).put(next.encode());
@@ -113,6 +130,8 @@ public final class VoteFile {
         .putLong(doubts.blackout())
         .putLong(doubts.chosen())
         .putLong(doubts.partedMicros());
+    byte[] first = abstention.first().getBytes(UTF_8);
+    sector.putLong(abstention.lineage()).putInt(first.length).put(first);
     sector.putInt(0, checksum(sector.array()));
     writes.run(
         () -> {
@@ -142,6 +161,9 @@ public final class VoteFile {
             sector.getLong(),
             sector.getLong(),
             sector.getLong());
+    long awaited = sector.getLong();
+    int firstLength = sector.getInt();
+    abstention = new Abstention(awaited, new String(bytes, sector.position(), firstLength, UTF_8));
     return stored;
   }
 

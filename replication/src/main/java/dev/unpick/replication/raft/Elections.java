@@ -2,9 +2,11 @@ package dev.unpick.replication.raft;
 
 import dev.unpick.replication.Position;
 import dev.unpick.replication.ReplicatedLog;
+import dev.unpick.replication.disk.VoteFile.Abstention;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +48,8 @@ final class Elections {
   private int quietTicks = SILENT_TICKS - FIRST_TICKS;
   private boolean eager;
 
-  /** The lineages of the resumes that this replica has promised to wait for. */
-  private final List<Long> awaitedLineages = new ArrayList<>();
+  /** Oldest first. The latest is on disk too. */
+  private final List<Abstention> abstentions = new ArrayList<>();
 
   /** Only the attempt that was planned last is made. */
   private long attempts;
@@ -103,17 +105,27 @@ final class Elections {
     }
   }
 
-  /** Neither stands nor votes in an earlier lineage, until the result is run. It must not lead. */
-  Runnable abstainBelow(long lineage) {
-    awaitedLineages.add(lineage);
+  /** Neither stands nor votes in an earlier lineage, until that is ended. It must not lead. */
+  void abstain(Abstention promise) {
+    abstentions.add(promise);
+    writes.saveAbstention(promise);
     if (abstains() && consensus.isCandidate()) {
       consensus.stepDown();
     }
-    return () -> awaitedLineages.remove(Long.valueOf(lineage));
+  }
+
+  boolean keeps(Abstention promise) {
+    return abstentions.contains(promise);
+  }
+
+  void endAbstentions(Predicate<Abstention> ended) {
+    if (abstentions.removeIf(ended)) {
+      writes.saveAbstention(abstentions.isEmpty() ? Abstention.NONE : abstentions.getLast());
+    }
   }
 
   private boolean abstains() {
-    return awaitedLineages.stream().anyMatch(awaited -> gate.lineage() < awaited);
+    return abstentions.stream().anyMatch(it -> gate.lineage() < it.lineage());
   }
 
   /** This replica has heard from a leader, or an election is under way. */

@@ -173,6 +173,7 @@ final class RaftGroup implements ReplicatedLog {
   void start() {
     lock.step(
         () -> {
+          resuming.keep(disk.abstention());
           prover.start();
           elections.suspect();
         });

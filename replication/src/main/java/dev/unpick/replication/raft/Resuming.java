@@ -3,6 +3,7 @@ package dev.unpick.replication.raft;
 import dev.unpick.replication.LogStatus.Disk;
 import dev.unpick.replication.Position;
 import dev.unpick.replication.Resumption;
+import dev.unpick.replication.disk.VoteFile.Abstention;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -104,7 +105,10 @@ record Resuming(
     }
   }
 
-  /** It lasts until this replica gets the order too, or has asked the first what became of it. */
+  /**
+   * It lasts until this replica gets an order too, or the first has said what became of it. A first
+   * that is silent may have obeyed, so neither time nor a restart ends it.
+   */
   Message abstain(String first, Message.Abstain request) {
     boolean counts = gate.disk() != Disk.SUPERSEDED && consensus.last().index() > 0;
     if (consensus.leads()
@@ -114,20 +118,42 @@ record Resuming(
             && !request.last().reaches(consensus.last()))) {
       return new Message.MovedOn();
     }
-    Runnable end = elections.abstainBelow(request.lineage());
-    lock.after(
-        ABSTAIN_MILLIS,
-        () ->
-            lock.request(
-                first,
-                new Message.AskStatus(false, 0),
-                answer -> {
-                  if (answer instanceof Message.Status theirs) {
-                    prover.noteLineage(theirs.status().lineage());
-                  }
-                  end.run();
-                }));
+    keep(new Abstention(request.lineage(), first));
     return new Message.Done();
+  }
+
+  /** Also call it at the start, with the stored one. */
+  void keep(Abstention promise) {
+    if (!promise.equals(Abstention.NONE) && !elections.keeps(promise)) {
+      elections.abstain(promise);
+      lock.after(ABSTAIN_MILLIS, () -> askAbout(promise));
+    }
+  }
+
+  private void askAbout(Abstention promise) {
+    // Under a leader, a vote that is withheld prevents nothing, and the first may be gone for good.
+    if (gate.lineage() >= promise.lineage() || consensus.leader() != null) {
+      elections.endAbstentions(promise::equals);
+    }
+    if (!elections.keeps(promise)) {
+      return;
+    }
+    lock.request(
+        promise.first(),
+        new Message.AskStatus(false, 0),
+        answer -> {
+          if (answer instanceof Message.Status theirs) {
+            prover.noteLineage(theirs.status().lineage());
+            elections.endAbstentions(promise::equals);
+          } else {
+            LOG.warn(
+                "{}: {} began a resume, and does not say how it ended. Start that node, or resume"
+                    + " the group without it",
+                group,
+                promise.first());
+            lock.after(ABSTAIN_MILLIS, () -> askAbout(promise));
+          }
+        });
   }
 
   /** Whether those that were told first have started the group, and this replica has joined it. */
@@ -157,6 +183,9 @@ record Resuming(
       membership.force(order.members());
     }
     prover.resume(order);
+    // A promise to a survivor may be for a later order, which has overtaken this one.
+    elections.endAbstentions(
+        it -> it.lineage() <= order.lineage() || !order.survivors().contains(it.first()));
     writes.whenDurable(() -> lock.then(() -> saved.complete(true)));
   }
 

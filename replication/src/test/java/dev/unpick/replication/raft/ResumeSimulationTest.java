@@ -212,6 +212,35 @@ class ResumeSimulationTest extends SimulatedGroup {
     write(1);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void norDoesOneThatIsCutShortWhileItsFirstSurvivorIsAway(long seed) throws IOException {
+    found(seed, "abcde");
+    for (String name : names("abcde")) {
+      cluster.cutPower(name);
+    }
+    start("abcd", "abcde");
+    network.runFor(500);
+    Resumption order = cluster.fork().census().resumption(network.now());
+    String first = order.survivors().getFirst();
+    cluster.goBackTo(cluster.history.size());
+    cluster.tell(List.of(first), log -> log.resume(order));
+    cluster.kill(first);
+    List<String> others = order.survivors().subList(1, 4);
+    if (network.random.nextBoolean()) {
+      others.forEach(cluster::kill);
+      start(String.join("", others), "abcde");
+    }
+    start("e", "abcde");
+
+    for (int millis = 0; millis < 30_000; millis += 10) {
+      network.runFor(10);
+      assertThat(cluster.leaders()).isEmpty();
+    }
+    cluster.resume(0);
+    write(1);
+  }
+
   @Test
   void emptyReplicasThatANewStartLeavesOutFoundNoSecondGroup() throws IOException {
     found(1);

@@ -1,0 +1,66 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Page;
+import dev.unpick.testsupport.KnownBug;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Money that still ends wrong after a loss. */
+final class OpenLossBugsTest extends RestoredBank {
+  @Test
+  void aLiveEffectIsNotSentBesideWhatALostRepairSentInItsPlace() {
+    unpick.receivers().behave(WIRE, _ -> Outcome.notSent("HTTP 429", 0));
+    ActionId payment = request("pay", "day-1");
+    backUp();
+    unpick.decide(Ruling.Verdict.amend(payment, "{\"amount\":200}"));
+    unpick.receivers().behave(WIRE, _ -> Outcome.done(""));
+    unpick.advance(Duration.ofMinutes(2));
+    assertThat(unpick.receivers().standing(WIRE)).containsExactly(new Sum("ann", 200));
+
+    restore();
+    unpick.advance(Duration.ofMinutes(2));
+
+    KnownBug.stillBreaks(() -> assertThat(unpick.receivers().standing(WIRE)).hasSize(1));
+  }
+
+  @Test
+  void aTrueHappenedIsNotMadeFalseByTheRedo() {
+    var shop = new TillAndLedger();
+    TestCluster test = shop.unpick;
+    shop.sell("clerk", "a");
+    String input = Json.write(new TillAndLedger.Sale("ann", "P"));
+    var sale = new Command.Invoke(Caller.of("clerk"), "day-1", "sell", input, List.of());
+    Group.Point point = shop.till.point();
+    test.send("till", "ann", sale, Reply.Done.class);
+    shop.ledger.holdRepair(true);
+    shop.till.resumeFrom(point);
+    shop.till.start();
+    test.advance(Duration.ofSeconds(5));
+    test.send("till", "ann", sale, Reply.Done.class);
+    var inspector = test.cluster().inspector(Viewer.operator("operator"));
+    var asked = Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging)).getFirst();
+    assertThat(test.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1);
+
+    inspector.decide(
+        DecisionOrder.of("happened", "It stands", List.of(asked.id())).asSeen(asked.seen()));
+    shop.ledger.holdRepair(false);
+    test.advance(Duration.ofSeconds(10));
+
+    assertThat(shop.posted()).isEqualTo("aP");
+    KnownBug.stillBreaks(
+        () -> assertThat(test.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1));
+  }
+}
