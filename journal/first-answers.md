@@ -33,6 +33,8 @@ Going through every kind of order showed five more:
 
 A repeated addition of a webhook that has since been removed gets a conflict, and not its first answer. That had the secret, which the removal has deleted.
 
+Webhook orders that 0.7.0 took have no first answer. They are known by their entries in the audit trail.
+
 ## What it costs
 
 A refused order is stored for good, in about 200 bytes. A revoked operator's client that draws a new key for each try adds one each time, until its token expires.

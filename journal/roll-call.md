@@ -42,6 +42,8 @@ If a partition shows that its author was revoked, it is lifted. If a second loss
 
 The answer is `unavailable`, since there is no repair to show. It says that the order is saved, and a retry under the same key gets the repair once there is one.
 
+At first a retry had its author checked again. If he had been blocked since, that refusal was stored under his key, and then ended the order that had been saved. An outside check of this change, by a model, found that on real nodes.
+
 ## Stops
 
 A take-back of a reinstatement needs the revocations that it had ended, and an agent that is still blocked. The first are only in the coordinator's books, and a lost approval undoes the second (N4103, N4106).

@@ -83,6 +83,19 @@ final class FirstAnswersTest {
     assertThat(webhooks()).isOne();
   }
 
+  /** That release has left only their entries in the audit trail. */
+  @Test
+  void theSameHoldsForWebhookOrdersThatRelease070Took() {
+    ask(new AuditCommand.Note(author("ann", "1"), "webhook-add", "alerts to http://127.0.0.1"));
+    ask(new AuditCommand.Note(author("ann", "2"), "webhook-remove", "alerts"));
+
+    assertThat(problemOf(addition("1"))).isEqualTo(Problem.CONFLICT);
+    assertThat(problemOf(addition("3"))).isNull();
+    assertThat(problemOf(removal("2"))).isNull();
+
+    assertThat(webhooks()).isOne();
+  }
+
   @Test
   void anUnblockingOfSomebodyWhoWasNotBlockedLetsNobodyInLater() {
     Command late = new Control.Unblock(author("ann", "1"), "bot");

@@ -83,6 +83,23 @@ final class ResumedCoordinatorTest {
     assertBothHold("aPb");
   }
 
+  @Test
+  void aSavedRevocationStands_thoughItsAuthorIsBlockedBeforeHeRepeatsIt() {
+    shop.ledger.stop(0);
+    resume();
+    Control.Revoke order = revocation(DEPUTY, "bot");
+    for (Command each : List.of(order, revocation(unpick.author(), "deputy"), order)) {
+      assertThat(problemOf(each)).isEqualTo(Problem.UNAVAILABLE);
+      pass();
+    }
+
+    shop.ledger.start();
+    pass();
+
+    assertBothHold("a");
+    assertIsBlocked("bot");
+  }
+
   private void loseADeputysRevocationThatOnlyTheLedgerHas() {
     shop.till.stop(0);
     unpick.startRevoking("deputy");

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What operators did outside any repair. Like repairs, its entries are kept for ever. */
 final class AuditTrail {
@@ -63,16 +64,24 @@ final class AuditTrail {
         });
   }
 
+  /** Null unless the author's key has added the same entry. */
+  @Nullable Long numberOf(AuditCommand.Note note) {
+    return note.author().idempotencyKey().isEmpty() ? null : numbersByOrder.get(hashOf(note));
+  }
+
+  private static long hashOf(AuditCommand.Note note) {
+    return Hashes.of(0, Json.write(note));
+  }
+
   AuditEntry add(AuditCommand.Note note, long now) {
-    long order = Hashes.of(0, Json.write(note));
     Control.Author author = note.author();
-    Long earlier = author.idempotencyKey().isEmpty() ? null : numbersByOrder.get(order);
+    Long earlier = numberOf(note);
     if (earlier != null) {
       return entry(earlier);
     }
     long number = count.get() + 1;
     count.set(number);
-    numbersByOrder.put(order, number);
+    numbersByOrder.put(hashOf(note), number);
     entries.put(
         number,
         new AuditEntry(

@@ -44,13 +44,13 @@ final class EarlyBlocks {
     stored.all(Tables.Control.EARLY_BLOCKS).forEach(found -> orders.add(found.value()));
   }
 
-  /** A repeat adds nothing. */
+  boolean has(Control.Revoke order) {
+    return orders.stream().anyMatch(other -> other.asGiven().equals(order.asGiven()));
+  }
+
   void add(Control.Revoke order) {
     Control.Author author = order.author();
     for (Control.Revoke other : orders) {
-      if (other.asGiven().equals(order.asGiven())) {
-        return;
-      }
       if (!author.idempotencyKey().isEmpty()
           && other.author().principal().equals(author.principal())
           && other.author().idempotencyKey().equals(author.idempotencyKey())) {

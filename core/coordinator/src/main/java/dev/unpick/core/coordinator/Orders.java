@@ -156,9 +156,12 @@ final class Orders {
   }
 
   private String blockEarly(Control.Revoke order) {
-    answers.requireUnrevoked(order.author());
-    principals.check(order);
-    earlyBlocks.add(order);
+    // A refusal of a repeat would be stored, and would then end the order that was saved.
+    if (!earlyBlocks.has(order)) {
+      answers.requireUnrevoked(order.author());
+      principals.check(order);
+      earlyBlocks.add(order);
+    }
     return "The revocation is saved, and each partition that reports refuses its agents. Its repair"
         + " begins when all have";
   }

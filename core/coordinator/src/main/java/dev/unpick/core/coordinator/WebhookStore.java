@@ -63,30 +63,32 @@ final class WebhookStore {
     String name = endpoint.name();
     List<Object> content = List.of(name, endpoint.origin(), endpoint.events());
     long order = Hashes.of(0, Json.write(List.of(author, endpoint.origin(), endpoint.events())));
-    var _ =
-        answers.once(
-            "webhook ",
-            author,
-            content,
-            () -> {
-              if (author.idempotencyKey().isEmpty() || !isMadeBy(name, order)) {
-                create(author, endpoint, order, now);
-              }
-              return 0;
-            });
+    var note = new AuditCommand.Note(author, "webhook-add", endpoint.toString());
+    once(note, content, () -> create(endpoint, order), now);
     answers.requireUnrevoked(author); // The answer has the secret.
     require(
-        isMadeBy(name, order),
+        Objects.equals(additions.get(name), order),
         Problem.CONFLICT,
         "This order added the webhook " + name + ", which has been removed since");
     return Objects.requireNonNull(byName.get(name));
   }
 
-  private boolean isMadeBy(String name, long order) {
-    return Objects.equals(additions.get(name), order);
+  /** An order that release 0.7.0 took has no first answer, but it has its audit entry. */
+  private void once(AuditCommand.Note note, Object content, Runnable effect, long now) {
+    var _ =
+        answers.once(
+            "webhook ",
+            note.author(),
+            content,
+            () -> {
+              if (trail.numberOf(note) == null) {
+                effect.run();
+              }
+              return trail.add(note, now).number();
+            });
   }
 
-  private void create(Control.Author author, WebhookEndpoint endpoint, long order, long now) {
+  private void create(WebhookEndpoint endpoint, long order) {
     String name = endpoint.name();
     require(byName.get(name) == null, Problem.CONFLICT, "There is a webhook " + name + " already");
     require(
@@ -102,23 +104,17 @@ final class WebhookStore {
             repairs.coordinatorState().lastRepair, unfinished, EventCursor.Decisions.NONE);
     byName.put(name, new Subscription(endpoint, 0, cursor, DeliveryQueue.EMPTY));
     additions.put(name, order);
-    var _ = trail.submit(new AuditCommand.Note(author, "webhook-add", endpoint.toString()), now);
   }
 
   private List<Subscription> remove(WebhookCommand.RemoveWebhook order, long now) {
     String name = order.name();
-    var _ =
-        answers.once(
-            "webhook ",
-            order.author(),
-            name,
-            () -> {
-              require(byName.get(name) != null, Problem.NOT_FOUND, "There is no webhook " + name);
-              byName.put(name, null);
-              additions.put(name, null);
-              var note = new AuditCommand.Note(order.author(), "webhook-remove", name);
-              return trail.add(note, now).number();
-            });
+    Runnable removal =
+        () -> {
+          require(byName.get(name) != null, Problem.NOT_FOUND, "There is no webhook " + name);
+          byName.put(name, null);
+          additions.put(name, null);
+        };
+    once(new AuditCommand.Note(order.author(), "webhook-remove", name), name, removal, now);
     return all();
   }
 
