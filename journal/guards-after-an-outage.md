@@ -38,6 +38,13 @@ A model's study of the failing seeds proposed to stop. Three of eight came from 
 
 The round holds up the partitions that are behind, so the next begins no sooner than a second after it, or than it has lasted.
 
+## What was run
+
+Two in five runs of `--outages` now end slowly: the absent come back and serve, draft nothing for three seconds, and a deployment may come then. In 500 fresh seeds, 362 rounds were begun for a guard, 241 of them with a partition behind.
+Two seeds failed. One was a fault of the new check of counters, which is mended. The other is [a known wait](seeds-of-0.7.0.md). The simulator does not deploy a new service after a round: only the test kit does.
+
+Without the waiting of packets, the write in `norWhileTheBankKeepsTheShopBusyWithAmendments` is still refused after three seconds.
+
 ## What is left
 
 - A handler that relies on the returned service, and may make a call that this could not cause, waits until the repair is sealed. Its callee may have switched fields under any key, and a replay can add the call where no guard sees it.

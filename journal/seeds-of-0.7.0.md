@@ -16,6 +16,8 @@ A seed repeats only on its own commit, so each was run on 4ce618cff with its fix
 | 770110001411 | A resumed leader skipped serial numbers, issued one, learnt from a peer that more was lost, and skipped again | `PlansTakeNoNumbers` allowed no gap under one leader | Passes |
 | 601931913485, 601931916966 | A write reads whether a row exists, and that row's changes share an action with a field that an absent service can change. It waits, as the manual's table says | `OutagesHoldUpLittle` excuses that only outside its own, wider reach | **Still fail** |
 
+The last kind is what still fails most. Seed 883049 of `--outages` was traced to it. Seed 881061 fails the same check, on 4ce618cff too, and was not traced. A fix in the engine (argued): a guard that stops such a write has the next round count its handler as reached, for this epoch only.
+
 ## Checks that read only a first page
 
 `Archive.actions(0, Integer.MAX_VALUE)` returns one page of a MiB. Four classes took it for all of history. `RevokedAgentsAreBlocked` was one, so it has passed long histories without reading their end.

@@ -13,6 +13,7 @@ import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Batch;
 import dev.unpick.sdk.Field;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A repair's sums of counters are the differences between history with its revisions and without,
  * row by row. A live set that came while it was applied may lie before a row's switch or after it,
- * so such a row may count with its difference from before that set, or as nothing.
+ * so the row's difference from before that set may count too.
  */
 final class CountersMoveAsShown implements Checker {
   private record Cell(RowRef row, int cell) {}
@@ -36,8 +37,8 @@ final class CountersMoveAsShown implements Checker {
     Value without = Value.Missing.ABSENT;
     Value with = Value.Missing.ABSENT;
 
-    /** The difference that a live set has ended since the repair's last change to the counter. */
-    long ended;
+    /** The differences that live sets have ended while the repair was applied. */
+    final List<Long> ended = new ArrayList<>();
 
     long difference() {
       return with.count() - without.count();
@@ -75,8 +76,10 @@ final class CountersMoveAsShown implements Checker {
     for (int partition = 1; partition <= replicas.stores().size(); partition++) {
       for (Course course : courses(partition, repair.id()).values()) {
         sure = sure.plus(Sum.of(BigDecimal.valueOf(course.difference())));
-        up = up.add(BigDecimal.valueOf(Math.max(0, course.ended)));
-        down = down.add(BigDecimal.valueOf(Math.min(0, course.ended)));
+        for (long ended : course.ended) {
+          up = up.add(BigDecimal.valueOf(Math.max(0, ended)));
+          down = down.add(BigDecimal.valueOf(Math.min(0, ended)));
+        }
       }
     }
     Sum shown =
@@ -112,12 +115,12 @@ final class CountersMoveAsShown implements Checker {
           .forEach(
               cell -> {
                 Course course = courses.computeIfAbsent(cell, _ -> new Course());
-                long before = course.difference();
-                course.with = apply(with.write(cell.row), cell, course.with);
-                course.without = apply(without.write(cell.row), cell, course.without);
-                if (course.difference() != before) {
-                  course.ended = isLate && !isRevised ? before : 0;
+                Write live = without.write(cell.row);
+                if (isLate && live != null && live.sets(cell.cell)) {
+                  course.ended.add(course.difference());
                 }
+                course.with = apply(with.write(cell.row), cell, course.with);
+                course.without = apply(live, cell, course.without);
               });
     }
     return courses;

@@ -4,10 +4,12 @@ import dev.unpick.model.Deployment;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import dev.unpick.testkit.Network;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Takes whole services away until it is told to end that. They are down, or cut off from all other
@@ -65,6 +67,26 @@ final class Outages {
     mends.clear();
     absent.clear();
     awaySince = Repairs.NEVER;
+  }
+
+  /** Whether the last outage of this run is to end {@linkplain #endWithoutDrafting slowly}. */
+  boolean endsSlowly() {
+    return dice.percent(40);
+  }
+
+  /** The absent services come back, and get no time for repairs at first. */
+  void endWithoutDrafting(Duration duration) {
+    List<Group> returning =
+        cluster.partitions().stream()
+            .filter(it -> absent.contains(cluster.catalog().ofPartition(it.number()).name()))
+            .toList();
+    returning.forEach(it -> it.holdRepair(true));
+    end();
+    cluster
+        .timeline()
+        .after(
+            TimeUnit.MICROSECONDS.convert(duration),
+            () -> returning.forEach(it -> it.holdRepair(false)));
   }
 
   Set<String> absent() {

@@ -53,13 +53,15 @@ record Plot(
 
   /** Afterwards the last absent services have just returned. */
   void liveThroughOutages(long micros, boolean deploys) {
+    boolean catchesUpSlowly = outages.endsSlowly();
+    boolean deploysAfterwards = deploys && catchesUpSlowly;
     work(micros);
     outages.arm();
     rage(micros);
     for (int turn = dice.oneOf(1, 1, 1, 2, 3); turn > 0; turn--) {
       letOnlyTheOutageLast();
       repairs.publishing().forEach(operator::perhapsStop);
-      if (deploys && turn == 1) {
+      if (deploys && turn == 1 && !deploysAfterwards) {
         rollout.start(micros);
       }
       if (deploys || dice.percent(40)) {
@@ -70,7 +72,24 @@ record Plot(
         outages.takeTurns();
       }
     }
-    outages.end();
+    if (catchesUpSlowly) {
+      catchUpSlowly(micros, deploysAfterwards);
+    } else {
+      outages.end();
+    }
+  }
+
+  /** The absent are back and serve, but do not draft. New code then meets the outage's guards. */
+  private void catchUpSlowly(long micros, boolean deploys) {
+    outages.endWithoutDrafting(A_WHILE);
+    if (deploys) {
+      rollout.start(micros);
+    }
+    clients.start();
+    clients.slowDown();
+    cluster.timeline().runFor(A_WHILE);
+    clients.stop();
+    cluster.timeline().runFor(POLL);
   }
 
   /** Afterwards the last restarts are under way. A loss comes while repairs are held up by them. */
