@@ -54,6 +54,6 @@ One side of a ring is enough, since its drafts send real notices to the other.
 The load differed between those two runs. One more with the patch was right too, and its times were not kept. 100 fresh seeds passed, and nobody counted how many of them sent such a scout.
 
 **It came after 0.7.0,** once a second model had read it. K42's script passes with it. In the test kit a ring of 2,000 hops took 3,719 commits of one partition before, and takes fewer than 500 (`RingOfLookUpsTest`).
-The benchmarks were not run with it, and it has no planted fault. Three tests had used a ring to make a repair slow, and now do so in other ways.
+That test also feeds a partition wrong predictions, with and without a failover, and catches two planted faults. The benchmarks were not run with it. Three tests had used a ring to make a repair slow, and now do so in other ways.
 
 The request still waits for the switch. Only the ring's repair is quicker.

@@ -2,8 +2,14 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.scout.Signal;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Value;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Reads;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -48,6 +54,9 @@ final class RingOfLookUpsTest {
   private final Side right = Side.named("right");
   private final TestCluster unpick = TestCluster.of(left.following(right), right.following(left));
   private final MemoryCluster cluster = unpick.cluster();
+
+  /** The partition that has been sent wrong predictions, or 0. */
+  private int misled;
 
   /** Halfway a clerk may set the row, which ends the damage. */
   private void playOnFromASpoiledValue(boolean isSetHalfway) {
@@ -105,5 +114,63 @@ final class RingOfLookUpsTest {
     unpick.finish(repair);
     assertThat(unpick.get(left.value, "hot")).isEqualTo(HOPS);
     assertThat(unpick.get(right.value, "hot")).isEqualTo(HOPS - 1);
+  }
+
+  /** A spoiled copy of some predictions arrives first, and so is the one that is taken. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void wrongGuessesLeaveNoTrace(int millisToFailover) {
+    playOnFromASpoiledValue(false);
+    cluster.network().setTap(this::spoilPredictions);
+    RepairView repair = unpick.startRevoking("bot");
+    assertThat(cluster.timeline().runUntil(() -> misled != 0, Duration.ofMinutes(1))).isTrue();
+    if (millisToFailover > 0) {
+      cluster.timeline().runFor(Duration.ofMillis(millisToFailover));
+      cluster.group(misled).restart();
+    }
+
+    unpick.finish(repair);
+
+    assertThat(unpick.revised().values())
+        .flatMap(it -> it.current().writes())
+        .map(it -> it.values().get(left.value.number()))
+        .hasSize(HOPS)
+        .doesNotHaveDuplicates()
+        .doesNotContain(Value.of(left.value, -4L));
+  }
+
+  private void spoilPredictions(int from, int to, byte[] message) {
+    for (Frame frame : Envelope.CODEC.decode(message).frames()) {
+      if (misled == 0
+          && frame instanceof Frame.Hint hint
+          && Signal.CODEC.decode(hint.signal()) instanceof Signal.Predicted real
+          && real.predictions().size() > 4) {
+        misled = to;
+        List<Signal.Prediction> wrong = real.predictions().stream().map(this::spoil).toList();
+        var spoiled = new Signal.Predicted(real.scout(), real.through(), real.state(), wrong);
+        var copy = new Frame.Hint(hint.epoch(), Signal.CODEC.encode(spoiled));
+        cluster.setConditions(
+            new Conditions() {
+              @Override
+              public long[] messageDelays(int sender, int receiver) {
+                return new long[] {1};
+              }
+            });
+        cluster.network().send(from, to, Envelope.CODEC.encode(new Envelope(from, List.of(copy))));
+        cluster.setConditions(Conditions.CALM);
+      }
+    }
+  }
+
+  private Signal.Prediction spoil(Signal.Prediction real) {
+    List<Reads.Remote> wrong =
+        real.lookUps().stream()
+            .map(it -> it.with(it.mask(), Cells.gather(it.mask(), cell -> spoil(it, cell))))
+            .toList();
+    return new Signal.Prediction(real.position(), null, null, wrong);
+  }
+
+  private Value spoil(Reads.Remote read, int cell) {
+    return cell == 0 ? read.values().get(cell) : Value.of(left.value, -5L);
   }
 }

@@ -1,0 +1,176 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A repair ends while partitions take turns to be down. So should its refunds. */
+final class RefundsAmidRestartsTest {
+  private static final Duration TURN = Duration.ofSeconds(3);
+  private static final int TURNS = 10;
+
+  record At(String key) {}
+
+  record Charge(long cents) {}
+
+  private static final class Shop {
+    final String name;
+    final Table items;
+    final Field<Long> price;
+    final Field<Long> note;
+    final Endpoint<At> sell;
+    final Endpoint<At> copy;
+    final EffectKind<Charge> charge;
+
+    Shop(String name) {
+      this.name = name;
+      items = Table.of(name, "items");
+      price = items.integer("price");
+      note = items.integer("note");
+      sell = new Endpoint<>(name, "sell", At.class, "key");
+      copy = new Endpoint<>(name, "copy", At.class, "key");
+      charge =
+          EffectKind.through("bank", name, Charge.class)
+              .deduplicatedFor(Duration.ofDays(1))
+              .reversedBy(it -> new Charge(-it.cents));
+    }
+
+    Service beside(Shop other) {
+      return Service.named(name)
+          .tables(items)
+          .effect(charge)
+          .handler(Handler.of(sell, 1, this::sell))
+          .handler(Handler.of(copy, 1, (it, in) -> copy(it, in, other)))
+          .build();
+    }
+
+    private void sell(Context context, At in) {
+      context.effect("pay", charge, in.key, new Charge(context.row(items, in.key).get(price)));
+    }
+
+    private void copy(Context context, At in, Shop other) {
+      String notes = in.key + "/notes";
+      context.row(items, notes).set(note, context.lookUp(other.items, notes).get(other.note) + 1);
+    }
+  }
+
+  private final Shop east = new Shop("east");
+  private final Shop west = new Shop("west");
+  private final TestCluster unpick =
+      TestCluster.of(
+          new Catalog().add(east.beside(west), 2).add(west.beside(east), 1),
+          Settings.defaults("test"));
+  private final MemoryCluster cluster = unpick.cluster();
+
+  private void overcharge(Shop shop, String key) {
+    unpick.as("ann").insert(shop.items, key, Map.of("price", 100));
+    unpick.as("bot").set(shop.price, key, 900L);
+    unpick.as("till").call(shop.sell, new At(key));
+  }
+
+  /** The note rests on the wrong price, and no charge rests on the note. */
+  private void putANoteInDoubt(Shop shop) {
+    unpick.as("ann").insert(shop.items, "tea/notes", Map.of());
+    Actor clerk = unpick.as("clerk");
+    clerk.read(shop.price, "tea");
+    clerk.set(shop.note, "tea/notes", 1L);
+  }
+
+  private long paid(Shop shop) {
+    return unpick.receivers().sent(shop.charge).stream().mapToLong(Charge::cents).sum();
+  }
+
+  private void revokeInTurns(Group one, Group other) {
+    other.stop(0);
+    RepairView repair = unpick.startRevoking("bot");
+    for (int turn = 0; turn < TURNS; turn++) {
+      cluster.timeline().runFor(TURN);
+      (turn % 2 == 0 ? one : other).stop(0);
+      (turn % 2 == 0 ? other : one).start();
+    }
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
+  }
+
+  /** The demand is met once all are up for long enough. */
+  private void assertOnlyOnceItIsCalm(Runnable demand) {
+    KnownBug.stillBreaks(demand::run);
+    cluster.groups().forEach(Group::start);
+    cluster.timeline().runFor(Duration.ofSeconds(30));
+    demand.run();
+  }
+
+  /** N4002. */
+  @Test
+  void twoPartitionsOfOneServiceNeedNotMeet() {
+    List<Group> both = List.of(cluster.group(1), cluster.group(2));
+    for (Group partition : both) {
+      overcharge(
+          east,
+          IntStream.range(0, 100)
+              .mapToObj(it -> "item " + it)
+              .filter(it -> cluster.partitionOf("east", it).equals(partition))
+              .findFirst()
+              .orElseThrow());
+    }
+
+    revokeInTurns(both.getFirst(), both.getLast());
+
+    assertOnlyOnceItIsCalm(() -> assertThat(paid(east)).isEqualTo(200));
+  }
+
+  /** N4008. */
+  @Test
+  void norNeedTwoServicesThatEachHaveAnOpenDecision() {
+    for (Shop shop : List.of(east, west)) {
+      overcharge(shop, "tea");
+      putANoteInDoubt(shop);
+    }
+
+    revokeInTurns(cluster.partitionOf("east", "tea"), cluster.partitionOf("west", "tea"));
+
+    assertOnlyOnceItIsCalm(() -> assertThat(List.of(paid(east), paid(west))).containsOnly(100L));
+  }
+
+  /** N4509. Each hop of the search takes a round trip through the coordinator. */
+  @Test
+  void aRefundLeavesThoughNoLeaderLastsAsLongAsASearch() {
+    overcharge(west, "tea");
+    putANoteInDoubt(west);
+    unpick.as("ann").insert(east.items, "tea/notes", Map.of());
+    for (int hop = 0; hop < 300; hop++) {
+      unpick.as("ann").call((hop % 2 == 0 ? east : west).copy, new At("tea"));
+    }
+    cluster.setConditions(
+        new Conditions() {
+          @Override
+          public long[] messageDelays(int from, int to) {
+            return new long[] {20_000};
+          }
+        });
+
+    RepairView repair = unpick.startRevoking("bot");
+    for (int turn = 0; turn < TURNS; turn++) {
+      cluster.timeline().runFor(TURN);
+      cluster.partitionOf(turn % 2 == 0 ? "east" : "west", "tea").restart();
+    }
+
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(unpick.decisions()).hasSize(1);
+    assertOnlyOnceItIsCalm(() -> assertThat(paid(west)).isEqualTo(100));
+  }
+}
