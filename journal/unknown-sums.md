@@ -13,6 +13,9 @@ A missing row has never changed, or the journal would have it. So the rows that 
 
 Calling every such sum unknown would have cost bulk orders their repairs. If the known rows give just what was written, the others add up to nothing, and always will. That holds only for a plain sum: under `sum(pence) * rate`, a rate of 0 fits any rows.
 
+A replay tells an empty cell from an unknown one only where the recording has found a gap. At first it always looked. That was one more read than 0.7.0 had recorded, so after an upgrade `verify` failed each order with a free line.
+A run of the real 0.7.0 found that. No test has its recorded sums.
+
 ## Sums that are too large to read
 
 | Option | Why, or why not |

@@ -225,14 +225,8 @@ public final class CommitRules {
       isNew |= table.children() || table.link().stream().anyMatch(row::changes);
     }
     var derivation =
-        new Derivation(
-            place,
-            row.last.row().key(),
-            joined,
-            row.value(rule.column()),
-            Derivation.Fit.UNKNOWN,
-            null,
-            (readsParent && !isNew) ? true : null);
+        Derivation.untried(
+            place, row.last.row().key(), joined, row.value(rule.column()), readsParent && !isNew);
     derivations.add(new Ranked(written.rank(), derivation));
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.cli.attach;
 
+import dev.unpick.testsupport.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -136,5 +137,28 @@ final class UnknownSumsTest extends WithRules {
 
     shop.revoke("bot");
     assertThat(total("o1")).isEqualTo("100");
+  }
+
+  /** Its undo changes no row, so nothing leads to the sum. */
+  @Test
+  void aLongSumOfAWrongRowThatTheAgentHasPutRightItself() throws Exception {
+    openWithOld(1, 501);
+    shop.as("bot", BAD_LINE);
+    shop.as("clerk", TOTAL);
+    shop.as("bot", BAD_LINE.replace("300", "100"));
+    shop.revoke("bot");
+    assertThat(total("o1")).isEqualTo("50300");
+    KnownBug.stillBreaks(() -> assertThat(groups()).isNotEmpty());
+  }
+
+  /** A replica fires no witness. */
+  @Test
+  void aSumOfOldRowsThatWasWrittenAsAReplica() throws Exception {
+    openWithOld(1, 2);
+    shop.as("bot", BAD_LINE);
+    shop.as("test", "set session_replication_role = replica", TOTAL);
+    shop.revoke("bot");
+    String detail = shop.asked("wrong-row").getFirst().detail();
+    KnownBug.stillBreaks(() -> assertThat(detail).contains("cannot be worked out"));
   }
 }

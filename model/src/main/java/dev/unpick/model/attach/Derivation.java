@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     database's own values
  * @param repeated true if it saved a parent's value unchanged. A save of the whole row does that,
  *     whatever the parent holds by now, and so does a job that works the value out again
+ * @param gaps true if a row that is not in its sum, but may be after a repair, lacks a summed cell.
+ *     Only then does a replay look whether cells are known, so those of release 0.7.0 read as they did
  */
 public record Derivation(
     int rule,
@@ -21,7 +23,14 @@ public record Derivation(
     @Nullable String written,
     Fit fit,
     @Nullable String held,
-    @Nullable Boolean repeated) {
+    @Nullable Boolean repeated,
+    @Nullable Boolean gaps) {
+  /** One that is yet to be tried. */
+  public static Derivation untried(
+      int rule, String key, List<Joined> joined, @Nullable String written, boolean repeated) {
+    return new Derivation(rule, key, joined, written, Fit.UNKNOWN, null, repeated ? true : null, null);
+  }
+
   /** Whether the rule explains what was written. */
   public enum Fit {
     /** It gave that value from what the database held. */
@@ -46,7 +55,11 @@ public record Derivation(
   public record Joined(List<String> keys, List<String> link) {}
 
   public Derivation with(List<Joined> rows, Fit found, @Nullable String result) {
-    return new Derivation(rule, key, rows, written, found, result, repeated);
+    return new Derivation(rule, key, rows, written, found, result, repeated, gaps);
+  }
+
+  public Derivation withGaps() {
+    return new Derivation(rule, key, joined, written, fit, held, repeated, true);
   }
 
   /** Nothing needs to explain a value that was there already. */

@@ -2,7 +2,6 @@ package dev.unpick.model.attach;
 
 import dev.unpick.model.Hashes;
 import dev.unpick.sdk.Context;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -60,6 +59,9 @@ final class Rederiver implements Evaluation.Rows {
   /** Of what it has read in other rows than the transaction's. No recast changes that. */
   long read;
 
+  /** Whether the derivation at hand has {@linkplain Derivation#gaps gaps}. */
+  private boolean mindsGaps;
+
   Rederiver(CellTable cells, Context context, Findings findings) {
     this.cells = cells;
     this.context = context;
@@ -84,6 +86,7 @@ final class Rederiver implements Evaluation.Rows {
     if (!isPresent(row)) {
       return;
     }
+    mindsGaps = derivation.gaps() != null;
     Evaluation.Result right =
         derivation.fit().hasSources() ? Evaluation.of(rule, derivation, this).orElse(null) : null;
     lacksAResult |= right == null && derivation.fit().hasSources();
@@ -206,11 +209,7 @@ final class Rederiver implements Evaluation.Rows {
     CellTable.Slot slot = cells.new RightRow(context, row).slot(column);
     String text = slot.get();
     note(row, String.valueOf(text));
-    BigDecimal number = CellChange.number(text);
-    boolean looksEmpty = text == null || (number != null && number.signum() == 0);
-    return looksEmpty && !slot.isKnown()
-        ? Optional.empty()
-        : Optional.of(new Evaluation.Result(text));
+    return mindsGaps && !slot.isKnown() ? Optional.empty() : Optional.of(new Evaluation.Result(text));
   }
 
   private void note(RowName row, String value) {

@@ -50,13 +50,15 @@ final class HeldRows {
         }
         cell = cell != null ? cell : find(traces.held(row), column.slot());
         // A replay can read only the cells that a baseline has filled.
-        return cell != null
-                && CellTable.isKnown(
-                    pages.get(CellTable.Page.of(row, column.slot()).ref()), column.slot())
+        return cell != null && isKnown(row, column)
             ? Optional.of(new Evaluation.Result(cell.before()))
             : Optional.empty();
       }
     };
+  }
+
+  boolean isKnown(RowName row, Shape.Column column) {
+    return CellTable.isKnown(pages.get(CellTable.Page.of(row, column.slot()).ref()), column.slot());
   }
 
   Evaluation.Rows now() {

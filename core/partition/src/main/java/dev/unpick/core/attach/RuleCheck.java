@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,7 +174,21 @@ public final class RuleCheck {
               && entry.receipts().isEmpty()
               && read.stream().noneMatch(row -> changedUnseen.contains(row) || strays.has(row));
       Derivation.Fit fit = isPartial ? Derivation.Fit.PARTIAL : Derivation.Fit.DIFFERS;
-      return Optional.of(counts ? counting : asked.with(joined, fit, result.text()));
+      Derivation tried = counts ? counting : asked.with(joined, fit, result.text());
+      return Optional.of(hasGaps(rule, read) ? tried.withGaps() : tried);
+    }
+
+    private boolean hasGaps(Rule rule, List<RowName> read) {
+      for (Rule.Table table : rule.others()) {
+        for (RowName row : table.children() ? read : List.<RowName>of()) {
+          if (row.table() == table.id()
+              && Stream.concat(table.columns().stream(), table.link().stream())
+                  .anyMatch(column -> !held.isKnown(row, column))) {
+            return true;
+          }
+        }
+      }
+      return false;
     }
 
     /** Whether a transaction of one part has made a row, and so has written all rows under it. */
