@@ -1,12 +1,12 @@
 package dev.unpick.cli.attach;
 
-import dev.unpick.testsupport.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.lab.attach.ShopSql;
 import dev.unpick.model.view.Decision;
 import dev.unpick.postgres.Sql;
+import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param repeated true if it saved a parent's value unchanged. A save of the whole row does that,
  *     whatever the parent holds by now, and so does a job that works the value out again
  * @param gaps true if a row that is not in its sum, but may be after a repair, lacks a summed cell.
- *     Only then does a replay look whether cells are known, so those of release 0.7.0 read as they did
+ *     Only then does a replay look whether cells are known, so those of release 0.7.0 read as they
+ *     did
  */
 public record Derivation(
     int rule,
@@ -28,7 +29,8 @@ public record Derivation(
   /** One that is yet to be tried. */
   public static Derivation untried(
       int rule, String key, List<Joined> joined, @Nullable String written, boolean repeated) {
-    return new Derivation(rule, key, joined, written, Fit.UNKNOWN, null, repeated ? true : null, null);
+    return new Derivation(
+        rule, key, joined, written, Fit.UNKNOWN, null, repeated ? true : null, null);
   }
 
   /** Whether the rule explains what was written. */

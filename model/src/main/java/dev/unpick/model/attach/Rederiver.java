@@ -209,7 +209,9 @@ final class Rederiver implements Evaluation.Rows {
     CellTable.Slot slot = cells.new RightRow(context, row).slot(column);
     String text = slot.get();
     note(row, String.valueOf(text));
-    return mindsGaps && !slot.isKnown() ? Optional.empty() : Optional.of(new Evaluation.Result(text));
+    return mindsGaps && !slot.isKnown()
+        ? Optional.empty()
+        : Optional.of(new Evaluation.Result(text));
   }
 
   private void note(RowName row, String value) {
