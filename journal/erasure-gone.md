@@ -26,6 +26,11 @@ The node that leads the coordinator collects the words each minute (`node.backup
 
 A round counts 24 hours, each with a log entry, so that idle groups take snapshots. It used to count by the date, and so skipped them after an outage. It now counts the hours in which the cluster runs.
 
+## Wrong guess
+
+A replica counted three snapshots, and took its log to be rid of the round's data. Once `gone` followed at once, and no longer a day later, one run of N4314's control on overloaded cores found her key in the coordinator's first log file. Six more did not.
+The likely cause is a snapshot that had nothing new to save. A round now ends only when the log on disk begins after it.
+
 ## What it costs
 
 An erasure that 0.7.0 had called `gone` is `erased` after the upgrade, until the replicas and the backup have vouched for it. That takes one round of rewriting, and `keepDays`.

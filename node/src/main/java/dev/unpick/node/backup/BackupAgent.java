@@ -130,11 +130,11 @@ public final class BackupAgent implements AutoCloseable {
         });
     PeriodicTasks.repeat(
         upkeep,
-        ErasureWitness.EVERY,
-        ErasureWitness.EVERY,
+        ROUND,
+        ROUND,
         () -> {
           if (leadsCoordinator()) {
-            witness.testify();
+            witness.testifyIfDue();
           }
         });
     if (!incarnation.equals(Incarnation.FIRST)) {

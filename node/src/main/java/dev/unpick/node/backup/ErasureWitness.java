@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * backup reaches. An erasure is {@code gone} only on that word. It asks nobody while all are.
  */
 final class ErasureWitness {
-  static final Duration EVERY = Duration.ofMinutes(1);
+  private static final long EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** The body of the request for a node's {@link #purgedRound}. */
   static final byte[] QUESTION = {1};
@@ -50,6 +50,7 @@ final class ErasureWitness {
   private final Groups groups;
   private final @Nullable Backup backup;
   private final Inspection cluster;
+  private long dueNanos = System.nanoTime() + EVERY_NANOS;
   private long backupFrom;
   private long listAtNanos = System.nanoTime();
 
@@ -73,7 +74,11 @@ final class ErasureWitness {
   }
 
   /** Call it where the coordinator leads. It blocks. */
-  void testify() {
+  void testifyIfDue() {
+    if (System.nanoTime() - dueNanos < 0) {
+      return;
+    }
+    dueNanos = System.nanoTime() + EVERY_NANOS;
     try {
       cluster.witnessErasures(this::word);
     } catch (Refusal e) {

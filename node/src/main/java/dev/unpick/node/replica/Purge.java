@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -47,6 +48,9 @@ public final class Purge implements AutoCloseable {
 
   private int snapshotsLeft;
 
+  /** The log up to here may have what the round is to remove. */
+  private long askedAtIndex;
+
   Purge(Path replicaFolder, BooleanSupplier hasRoom) {
     file = replicaFolder.resolve(FILE);
     this.hasRoom = hasRoom;
@@ -68,7 +72,12 @@ public final class Purge implements AutoCloseable {
   /** Returns false if it has to wait its turn. */
   private boolean takeStep(DiskStore store, ReplicatedLog log, long appliedIndex) {
     if (step.join() && --snapshotsLeft == 0) {
-      noteFinished();
+      // A snapshot that had nothing new to save has dropped none of the log.
+      if (hasEntriesOfTheRound(log)) {
+        snapshotsLeft = 1;
+      } else {
+        noteFinished();
+      }
     }
     step = CompletableFuture.completedFuture(false);
     long asked = Purges.roundIn(store);
@@ -81,6 +90,7 @@ public final class Purge implements AutoCloseable {
         return false;
       }
       round = asked;
+      askedAtIndex = appliedIndex;
       snapshotsLeft = SNAPSHOTS;
       var rewriting = new CompletableFuture<Boolean>();
       step = rewriting;
@@ -91,6 +101,17 @@ public final class Purge implements AutoCloseable {
     }
     lookedAtIndex = appliedIndex;
     return true;
+  }
+
+  private boolean hasEntriesOfTheRound(ReplicatedLog log) {
+    var first = new AtomicLong(Long.MAX_VALUE);
+    log.readAfter(
+        0,
+        (index, _) -> {
+          first.set(index);
+          return false;
+        });
+    return first.get() <= askedAtIndex;
   }
 
   private void noteFinished() {

@@ -18,8 +18,6 @@ import dev.unpick.model.attach.RowName;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Decoder;
-import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Era;
@@ -39,22 +37,6 @@ import org.jspecify.annotations.Nullable;
  * before that. While there are none, no question here reads the store. See journal/erasure.md.
  */
 public final class ErasedKeys {
-  private static final Codec<Mark> MARK =
-      new Codec<>(
-          (out, it) ->
-              out.list(it.stamps, Encoder::number)
-                  .number(it.served)
-                  .list(it.erasures, Encoder::position)
-                  .flag(it.repeated)
-                  .position(it.lastLate),
-          in ->
-              new Mark(
-                  in.list(Decoder::number),
-                  in.count(),
-                  in.list(Decoder::position),
-                  in.flag(),
-                  in.hasMore() ? in.position() : Position.START));
-
   private static final int MARKS_PER_TICK = 1024;
 
   private final boolean isAttached;
@@ -62,7 +44,7 @@ public final class ErasedKeys {
   /** For work on a key at a clock value: the last whose expiry its traces wait for. */
   private final LongUnaryOperator tracesUntil;
 
-  private final StateTable<String, Mark> marks;
+  private final StateTable<String, ErasureMark> marks;
 
   /** The names whose rows have yet to be deleted. */
   private final StateTable<String, Boolean> queue;
@@ -89,22 +71,6 @@ public final class ErasedKeys {
   private List<Long> clearing = List.of();
   private byte @Nullable [] clearingFrom;
 
-  /**
-   * @param stamps the orders that name it
-   * @param served how many of those have had its rows deleted
-   * @param erasures the actions that left it without a row
-   * @param repeated whether the last order was given before a loss, and taken after it
-   * @param lastLate the last action that is {@linkplain Action#erased erased} though it came later
-   */
-  private record Mark(
-      List<Long> stamps, int served, List<Position> erasures, boolean repeated, Position lastLate) {
-    static final Mark NONE = new Mark(List.of(), 0, List.of(), false, Position.START);
-
-    Mark with(List<Long> otherStamps, int otherServed) {
-      return new Mark(otherStamps, otherServed, erasures, repeated, lastLate);
-    }
-  }
-
   /** For reading a copy of a store. */
   public ErasedKeys(Staging staging, boolean isAttached) {
     this(staging, isAttached, clock -> clock);
@@ -113,7 +79,8 @@ public final class ErasedKeys {
   ErasedKeys(Staging staging, boolean isAttached, LongUnaryOperator tracesUntil) {
     this.tracesUntil = tracesUntil;
     this.isAttached = isAttached;
-    marks = staging.table(Spaces.META, Tables.Meta.ERASED_KEYS, ErasedKeys::keyOf, MARK);
+    marks =
+        staging.table(Spaces.META, Tables.Meta.ERASED_KEYS, ErasedKeys::keyOf, ErasureMark.CODEC);
     queue =
         staging.table(
             Spaces.META, Tables.Meta.ERASURE_QUEUE, ErasedKeys::keyOf, Timelines.NO_VALUE);
@@ -239,9 +206,11 @@ public final class ErasedKeys {
   }
 
   private void mark(String name, long stamp, boolean repeated) {
-    Mark old = Objects.requireNonNullElse(marks.get(name), Mark.NONE);
+    ErasureMark old = Objects.requireNonNullElse(marks.get(name), ErasureMark.NONE);
     marks.put(
-        name, new Mark(plus(old.stamps, stamp), old.served, old.erasures, repeated, old.lastLate));
+        name,
+        new ErasureMark(
+            plus(old.stamps(), stamp), old.served(), old.erasures(), repeated, old.lastLate()));
     enqueue(name);
   }
 
@@ -283,10 +252,10 @@ public final class ErasedKeys {
     if (era.isAfter(era())) {
       return true;
     }
-    Mark mark = isQueued(key) ? marks.get(RowRef.partitionKey(key)) : null;
+    ErasureMark mark = isQueued(key) ? marks.get(RowRef.partitionKey(key)) : null;
     return mark != null
         && !era.precedes(
-            mark.stamps.get(Math.min(mark.served, mark.stamps.size() - 1)), Position.END);
+            mark.stamps().get(Math.min(mark.served(), mark.stamps().size() - 1)), Position.END);
   }
 
   /**
@@ -294,50 +263,52 @@ public final class ErasedKeys {
    * erasure. Only the date in its idempotency key can show that it did not.
    */
   public boolean mayUndoAnErasure(String key, String idempotencyKey) {
-    Mark mark = any() ? marks.get(key) : null;
+    ErasureMark mark = any() ? marks.get(key) : null;
     return mark != null
-        && mark.repeated
-        && DatedKeys.microsOf(idempotencyKey) <= mark.stamps.getLast();
+        && mark.repeated()
+        && DatedKeys.microsOf(idempotencyKey) <= mark.stamps().getLast();
   }
 
   /**
    * Whether a queued name has had its rows deleted for all its orders. It leaves the queue then.
    */
   public boolean dropIfServed(String name) {
-    Mark mark = requireNonNull(marks.get(name));
-    if (mark.served == mark.stamps.size()) {
+    ErasureMark mark = requireNonNull(marks.get(name));
+    if (mark.served() == mark.stamps().size()) {
       queue.put(name, null); // Release 0.7.0 queued a key again after a late action.
     }
-    return mark.served == mark.stamps.size();
+    return mark.served() == mark.stamps().size();
   }
 
   /** An erasure has deleted some of a name's rows, or the last. */
   public void erased(String name, Action erasure, boolean isLast, boolean amidRepair) {
     long keptUntil = tracesUntil.applyAsLong(erasure.position().clock());
-    Mark old = requireNonNull(marks.get(name));
+    ErasureMark old = requireNonNull(marks.get(name));
     if (isLast) {
       queue.put(name, null);
-      List<Position> erasures = plus(old.erasures, erasure.position());
+      List<Position> erasures = plus(old.erasures(), erasure.position());
       marks.put(
-          name, new Mark(old.stamps, old.stamps.size(), erasures, old.repeated, old.lastLate));
+          name,
+          new ErasureMark(
+              old.stamps(), old.stamps().size(), erasures, old.repeated(), old.lastLate()));
     }
     int rows = isAttached ? 0 : erasure.run().writes().size();
-    for (long stamp : old.stamps) {
-      boolean ends = isLast && old.stamps.indexOf(stamp) >= old.served;
+    for (long stamp : old.stamps()) {
+      boolean ends = isLast && old.stamps().indexOf(stamp) >= old.served();
       update(
           stamp,
           it ->
               new Progress(
                   stamp,
                   it.left() - (ends ? 1 : 0),
-                  it.rows() + (stamp == old.stamps.getLast() ? rows : 0),
+                  it.rows() + (stamp == old.stamps().getLast() ? rows : 0),
                   it.rowless() + (ends && rows == 0 && !isAttached ? 1 : 0),
                   keptUntil,
                   0,
                   it.notes()));
     }
     if (amidRepair) {
-      expose(old.stamps);
+      expose(old.stamps());
     }
   }
 
@@ -350,18 +321,20 @@ public final class ErasedKeys {
    * its key lies between that and its request, it is returned as {@linkplain Action#erased erased}.
    */
   public Action placed(Action action) {
-    Mark mark = any() && action.origin().cause() != null ? marks.get(action.key()) : null;
-    if (mark == null || mark.served == 0) {
+    ErasureMark mark = any() && action.origin().cause() != null ? marks.get(action.key()) : null;
+    if (mark == null || mark.served() == 0) {
       return action;
     }
-    Position erasure = mark.erasures.getLast();
+    Position erasure = mark.erasures().getLast();
     if (action.position().isBefore(erasure)
-        || !action.rootEra().precedes(mark.stamps.get(mark.served - 1), erasure)) {
+        || !action.rootEra().precedes(mark.stamps().get(mark.served() - 1), erasure)) {
       return action;
     }
-    Position last = Position.max(mark.lastLate, action.position());
-    marks.put(action.key(), new Mark(mark.stamps, mark.served, mark.erasures, mark.repeated, last));
-    mark.stamps.forEach(stamp -> keptUntil(stamp, last.clock()));
+    Position last = Position.max(mark.lastLate(), action.position());
+    marks.put(
+        action.key(),
+        new ErasureMark(mark.stamps(), mark.served(), mark.erasures(), mark.repeated(), last));
+    mark.stamps().forEach(stamp -> keptUntil(stamp, last.clock()));
     return action.asErased();
   }
 
@@ -378,10 +351,10 @@ public final class ErasedKeys {
 
   /** Whether what a name had at a position is erased. */
   public boolean hides(String name, Position position) {
-    Mark mark = any() ? marks.get(name) : null;
+    ErasureMark mark = any() ? marks.get(name) : null;
     return mark != null
         && ((hasQueue && queue.get(name) != null)
-            || isAtOrBefore(position, mark.erasures.getLast()));
+            || isAtOrBefore(position, mark.erasures().getLast()));
   }
 
   /** The pieces that a replay adds to an erasure have its clock value and its issuer. */
@@ -399,8 +372,8 @@ public final class ErasedKeys {
     if (hides(key, action)) {
       return true;
     }
-    Mark mark = any() ? marks.get(key) : null;
-    Revised late = mark == null || mark.lastLate.isBefore(action) ? null : records.apply(action);
+    ErasureMark mark = any() ? marks.get(key) : null;
+    Revised late = mark == null || mark.lastLate().isBefore(action) ? null : records.apply(action);
     return late != null && late.action().erased();
   }
 
@@ -413,13 +386,13 @@ public final class ErasedKeys {
     if (isAttached && any()) {
       expose(live.get().stream().filter(it -> from.clock() <= lastCopyOf(it)).toList());
     }
-    Mark mark = any() ? marks.get(key) : null;
+    ErasureMark mark = any() ? marks.get(key) : null;
     if (mark == null) {
       return List.of();
     }
-    List<Position> later = mark.erasures.stream().filter(from::isBefore).toList();
-    if (!later.isEmpty() || !mark.lastLate.isBefore(from)) {
-      expose(mark.stamps);
+    List<Position> later = mark.erasures().stream().filter(from::isBefore).toList();
+    if (!later.isEmpty() || !mark.lastLate().isBefore(from)) {
+      expose(mark.stamps());
     }
     return later;
   }
@@ -492,9 +465,9 @@ public final class ErasedKeys {
     return clearingFrom != null;
   }
 
-  private void unmark(String name, Mark old, List<Long> stamps) {
-    List<Long> rest = without(old.stamps, stamps);
-    if (rest.size() < old.stamps.size()) {
+  private void unmark(String name, ErasureMark old, List<Long> stamps) {
+    List<Long> rest = without(old.stamps(), stamps);
+    if (rest.size() < old.stamps().size()) {
       marks.put(name, rest.isEmpty() ? null : old.with(rest, rest.size()));
     }
   }
