@@ -32,6 +32,8 @@ One run each, on cores that other work had crowded.
 | One node killed, 600 partitions, 8 ms: the longest write | Over 100 s, by the outside check | Under 0.5 s |
 | All three killed and started, 150 partitions, 20 ms: every group led after | None in 304 s, and 11,700 more terms | 116 s, and 700 more terms |
 
+With 600 partitions and 8 ms, every group was led 175 s after a first start, and 211 s after a reboot of all three. Neither was run on 4ce618cff, and nor was an upgrade on such disks.
+
 ## What is left
 
 - **A start is as slow as its syncs.** Opening a replica takes nearly 40, most of them its store's, so 600 on such a disk take three minutes. Up to 48 open at once, and the groups that are open already lose some leaders meanwhile.
