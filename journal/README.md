@@ -150,7 +150,6 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [What a restart costs](cheaper-restarts.md)
 - [The checks before 0.7.0](checks-of-0.7.0.md)
 - [Upgrading by one coordinated restart](coordinated-restart.md)
-- [Changing formats after 0.7.0](format-changes.md)
 - [The coordinator deals with nodes](dealing-with-nodes.md)
 - [Doubt in a shared task](doubt-in-a-shared-task.md)
 - [Where an attached database's record can mean two things](doubts-in-attached-databases.md)
@@ -179,7 +178,6 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [An overloaded source of look-ups](overloaded-look-ups.md)
 - [Peak season, with a coordinator that deals with nodes](peak-season-by-node.md)
 - [Peak season at its whole size](peak-season-whole.md)
-- [Where the time goes at full size](where-the-time-goes.md)
 - [People's names and sessions](people-and-their-sessions.md)
 - [Both sides log a handover](recalling-handovers.md)
 - [Refusing what can mean two things](refusing-what-can-mean-two-things.md)
@@ -191,3 +189,25 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [Pacers that follow the moment, not the past](tails-of-live-writes.md)
 - [Routine upkeep of an attached database](upkeep-of-attached-databases.md)
 - [What replicas cannot know](what-replicas-cannot-know.md)
+
+## Since 0.7.0
+
+- [A lost order on a plan that is kept](a-lost-order-on-a-kept-plan.md)
+- [An upgrade is one decision](an-upgrade-is-one-decision.md)
+- [What the fixes after 0.7.0 cost](cost-of-the-fixes-after-0.7.0.md)
+- [Elections that end on slow disks](elections-on-slow-disks.md)
+- [Erasing in a database](erasing-in-a-database.md)
+- [What is from before an erasure](erasure-eras.md)
+- [When an erasure is gone](erasure-gone.md)
+- [An order's first answer stands](first-answers.md)
+- [Changing formats after 0.7.0](format-changes.md)
+- [Guards after an outage](guards-after-an-outage.md)
+- [Later orders in a damaged backup](later-orders-in-a-damaged-backup.md)
+- [One reader for the files that users hand in](one-reader-for-files.md)
+- [The pools' wrappers](pool-wrappers.md)
+- [A resumed coordinator hears every partition first](roll-call.md)
+- [The failing seeds of 0.7.0](seeds-of-0.7.0.md)
+- [Sending each row of an attached database once](sending-each-row-once.md)
+- [Unknown sums](unknown-sums.md)
+- [Where the time goes at full size, in 0.7.0 (4ce618cff)](where-the-time-goes.md)
+- [Witnesses that fail no write](witnesses-fail-no-write.md)

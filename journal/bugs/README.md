@@ -936,3 +936,155 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A hot key's next job ran ahead of a cursor](a-late-cursor-on-a-hot-key.md)
 - [`why` ended at a redo, and named no order](why-ended-at-a-redo.md)
 - [A clock that was set back hid an outage](silence-and-a-clock-set-back.md)
+
+## Found in 0.7.0, or in its fixes
+
+- [K401: A late head hides that the last log is missing](K401-late-head-and-missing-log.md)
+- [K403: A resume that was cut short could fork its group](K403-a-resume-that-is-cut-short.md)
+- [K408: A sum that cannot be worked out is shown as nothing](K408-unknown-sum-shown-as-nothing.md)
+- [K413: `erase` did not say which refunds it drops, or how much](K413-erase-does-not-say-what-it-drops.md)
+- [K415: After a loss, a live effect is sent beside what a lost repair sent in its place](K415-live-effect-beside-its-lost-replacement.md)
+- [K416: A question after a resume invites a wrong `happened`](K416-happened-before-a-take-back.md)
+- [For a minute after an undo, an honest value was rewritten if it equalled the wrong one](K421-honest-value-rewritten-after-undo.md)
+- [N4001: A new service puts a revoked value into a field that has switched](N4001-new-service-spoils-a-switched-field.md)
+- [N4002, N4008, N4509: Refunds never leave while nodes restart](N4002-refunds-wait-while-nodes-restart.md)
+- [N4003: Nothing is published while a call waits for a service that has no part in the repair](N4003-round-waits-for-a-bystander.md)
+- [N4004: After a second's absence, writes to undamaged keys are refused for the rest of the repair](N4004-guard-outlasts-a-short-outage.md)
+- [N4005, N4009: Follow-ups wait for a moment that may never come](N4005-follow-ups-wait-for-a-moment-that-never-comes.md)
+- [N4006: `repair cost` gives a wrong move for a counter that was set](N4006-cost-misses-counters-that-were-set.md)
+- [N4007: At a failover, a sequence that is not in use jumps](N4007-quiet-sequence-jumps-at-a-failover.md)
+- [N4010: A request is rejected for good on half a draft](N4010-rejected-on-half-a-draft.md)
+- [N4101: A redo paid past the limit of the repair that it finished](N4101-redo-pays-past-a-lost-limit.md)
+- [N4102: A resumed coordinator obeyed a revoked operator](N4102-resumed-coordinator-obeys-the-revoked.md)
+- [N4103: A stopped reinstatement left its agent writing](N4103-stopped-reinstatement-leaves-agent-writing.md)
+- [N4104: A plan that was published again overruled a later order](N4104-redone-plan-overrules-later-order.md)
+- [N4105: A finished revocation left its operator's amendment](N4105-lost-revocation-leaves-amendment.md)
+- [N4106: A stopped reinstatement stayed in force](N4106-stopped-reinstatement-stays-in-force.md)
+- [N4107: A late copy of `decision holds` undid its correction](N4107-late-holds-undoes-its-correction.md)
+- [N4108: An early order hid a lost repair](N4108-new-order-hides-a-lost-repair.md)
+- [N4109: A repair that was done was shown as discarded](N4109-done-repair-is-shown-discarded.md)
+- [N4110: A discarded plan was half published](N4110-discarded-plan-is-half-published.md)
+- [N4111: A late copy brought a removed webhook back](N4111-late-copy-revives-a-webhook.md)
+- [N4112: Lost answers about outside effects were told nowhere](N4112-lost-answers-go-untold.md)
+- [N4113: After a second loss, `verify` failed a right repair](N4113-second-loss-fails-verify.md)
+- [N4114: An effect's status went from `undone` to `compensated`](N4114-undone-effect-turns-compensated.md)
+- [N4201: After an upgrade, the earlier release cannot restore the backup](N4201-no-way-back-after-an-upgrade.md)
+- [N4202: 0.6.0 cannot restore a backup once 0.7.0 has uploaded to it](N4202-no-way-back-to-0.6.0.md)
+- [N4203: After a failed upgrade, a restart switched a node with no order](N4203-failed-upgrade-switches-later.md)
+- [N4204: An upgrade's check passed, and then every node exited](N4204-check-passes-and-nodes-exit.md)
+- [N4205: A failed switch with one node down held every repair](N4205-failed-switch-holds-repairs.md)
+- [N4206: Nodes that were paused at the switch stayed behind for 65 s](N4206-paused-nodes-stay-behind.md)
+- [N4207: A new disk refused a deployment that 0.6.0 had made](N4207-new-disk-refuses-a-deployment.md)
+- [N4208: `upgrade` said that every node ran the new release, while one did not](N4208-upgrade-says-every-node-runs.md)
+- [N4209: The earlier release did not hand over if `layout.json` had a new format](N4209-no-hand-over-after-a-new-layout.md)
+- [N4301: A late result deleted an erased key's new rows](N4301-late-result-deletes-new-rows.md)
+- [N4302: A fast clock deleted an erased key's new rows](N4302-fast-clock-deletes-new-rows.md)
+- [N4303: After a restore, a request deleted an erased key's new rows](N4303-restore-deletes-new-rows.md)
+- [N4304: Erasing one customer dropped another's refund](N4304-erasure-drops-anothers-refund.md)
+- [N4305: An erased customer's charge was reversed and shown](N4305-erased-charge-is-shown-and-reversed.md)
+- [N4306: A repair's posting brought an erased row back](N4306-posting-brings-row-back.md)
+- [N4307: A chain of calls brought an erased row back](N4307-call-chain-brings-row-back.md)
+- [N4308: `erase` dropped a queued refund without a word](N4308-erase-is-silent-about-queued-refunds.md)
+- [N4309: An effect that somebody had answered outlived its erasure](N4309-answered-effect-outlives-erasure.md)
+- [N4310: An agent's read outlived the erasure of its row](N4310-mcp-read-outlives-erasure.md)
+- [N4311: An erasure was `gone` while the backup had her](N4311-gone-while-backup-has-her.md)
+- [N4312: An amendment showed an erased customer's values](N4312-amendment-shows-erased-values.md)
+- [N4313: Another action's citation showed an erased row](N4313-citation-shows-erased-row.md)
+- [N4314: An erasure was `gone` before its slice had expired](N4314-gone-before-its-slice-expires.md)
+- [N4315: A late repair kept an erased key past its date](N4315-late-repair-outlives-the-date.md)
+- [N4316: A repair of a large erased key filled the heap](N4316-erased-big-key-kills-the-node.md)
+- [N4317: A request that was repeated after a day brought an erased row back](N4317-repeat-after-a-day-brings-row-back.md)
+- [A take-over charged every bill again](N4401-take-over-charges-again.md)
+- [A take-over repriced new orders at an undone price](N4402-take-over-brings-price-back.md)
+- [Bills were sent as one part of their transaction left them](N4403-bill-sent-from-mid-transaction.md)
+- [A bill that was renumbered before its commit was never sent](N4404-renumbered-bill-unsent.md)
+- [A sum of the rows shown was taken for the right one](N4405-partial-sum-taken-for-a-result.md)
+- [A session's time zone counted summed rows twice](N4406-time-zone-counts-rows-twice.md)
+- [A large sum stayed wrong, and nobody was asked](N4407-large-sum-stays-wrong.md)
+- [An order behind an open correction kept the agent's price](N4408-order-behind-open-fix.md)
+- [A restored line counted a newer column as 0](N4409-new-column-sums-as-zero.md)
+- [A copy from the wrong parent was called explained](N4410-copy-from-wrong-parent.md)
+- [A restore charged twice under a fast clock](N4411-restore-under-fast-clock.md)
+- [A revoked agent's waiting bills were charged first](N4412-waiting-bills-charged.md)
+- [Writes failed once the installer was no superuser](N4413-demoted-installer-fails-writes.md)
+- [A full list hid rows from another sum](N4414-full-list-hides-rows.md)
+- [A disabled witness was not put back](N4415-disabled-witness-stays-off.md)
+- [`attach remove` dropped bills without listing them](N4416-remove-drops-bills.md)
+- [`{"as": "rules"}` closed a decision and changed nothing](N4417-as-rules-closes-an-untried-sum.md)
+- [A wrong line that was deleted and inserted again was called explained](N4418-reinserted-wrong-line.md)
+- [A bill that could not be read was dropped unasked](N4419-unreadable-bill-dropped.md)
+- [A widened column stopped every bill](N4420-widened-column-stops-bills.md)
+- [A witness failed the application's writes](N4421-witness-refuses-writes.md)
+- [A new bill with a long memo was refused once it had been updated](N4422-updated-bill-too-long.md)
+- [`--require-name` missed excluded tables](N4423-unnamed-write-in-excluded-table.md)
+- [A second repair put the revoked price back for a moment](N4424-second-repair-brings-price-back.md)
+- [N4501: One lost node starts elections that never end](N4501-endless-elections.md)
+- [N4502: Some tens of thousands of revoked names kill the cluster](N4502-many-revoked-names-kill-nodes.md)
+- [N4503: A service that comes back kills the nodes of its callers](N4503-returning-service-kills-its-callers.md)
+- [N4504: Amendments that were cut short make every later repair wait](N4504-unfinished-plan-delays-every-repair.md)
+- [N4505: A queue of calls leaves live writes a twentieth of the thread](N4505-calls-starve-live-writes.md)
+- [N4506: A repair's postings keep a gateway's writes waiting](N4506-postings-shut-out-a-gateway.md)
+- [N4507, N4508: No refund or correction leaves while repairs keep coming](N4507-reviews-are-always-outdated.md)
+- [N4510: Live charges wait for over a minute behind a repair's refunds](N4510-live-charges-wait-behind-refunds.md)
+- [N4511: Six who ask for a repair's cost undo each other for ever](N4511-askers-of-cost-undo-each-other.md)
+- [N4601: `erase --file` erases the wrong customers](N4601-erase-takes-the-wrong-column.md)
+- [The node-postgres wrapper gave a write another caller's name](N4602-node-pool-names-another-caller.md)
+- [N4603: A refused erasure ran later, as a second approval](N4603-refused-erasure-approves-again.md)
+- [N4604: `decision holds` takes references that a spreadsheet has spoilt, and refunds twice](N4604-spoilt-references-refund-twice.md)
+- [The psycopg wrapper rolled a block back without a word](N4605-psycopg-block-lost-in-silence.md)
+- [N4606: A renewal made an operator, and the audit trail had no sign-on](N4606-renewal-off-the-record.md)
+- [N4607: One 503 from the provider during a renewal ended the session](N4607-one-503-ends-the-session.md)
+- [N4608: No session could be renewed if the provider's refresh had no ID token](N4608-renewal-needs-an-id-token.md)
+- [N4609 and K450: A client is told `unavailable` for `stale-receipt`](N4609-sound-attempt-is-given-up.md)
+- [`erase` cut a key short, and deleted another customer](N4701-erase-cuts-a-key.md)
+- [An erasure dropped a bill that waited to be sent](N4702-erasure-drops-a-waiting-bill.md)
+- [N4703: Lines of a holdings file that disagree refund twice](N4703-holdings-that-disagree.md)
+- [N4704: `decision holds` takes an empty file, and refunds twice](N4704-empty-holdings-file.md)
+- [A repair brought an erased row back under its former key](N4705-erased-row-returns-under-former-key.md)
+- [A repair brought an erased row back, if its key was spelled otherwise](N4706-erased-row-returns-under-its-spelling.md)
+- [An erasure missed what an earlier delete had cascaded to](N4707-erasure-misses-an-earlier-cascade.md)
+- [After a conversion, an erasure failed for good](N4708-erasure-fails-after-a-conversion.md)
+- [N4709: A YAML alias in the rules is read as a column](N4709-alias-in-the-rules.md)
+- [N4710: `erase --file` takes any unknown kind of file for a key on each line](N4710-unknown-file-is-taken-for-keys.md)
+- [With `--require-name`, a pool's role could erase nothing](N4711-erase-refused-as-unnamed-pool.md)
+- [N4712: A file far past its limit exhausts the command's memory](N4712-oversized-files-fill-the-heap.md)
+- [N4801: Money that waited for decisions leaves after a stop](N4801-money-leaves-after-a-stop.md)
+- [N4803: The console erased a customer whom a plan owed money, with no warning](N4803-console-erases-without-a-warning.md)
+- [N4804: The console took `ann, ben` as one key](N4804-console-takes-two-keys-as-one.md)
+- [A sound handler that inserted a row and then scanned kept the revoked price](N5001-scan-after-an-insert-strays.md)
+- [A `Set` of an enum in an input made a repair rebook parcels](N5002-a-set-of-enums-in-an-input.md)
+- [An amendment passed to the item that took its item's place](N5003-an-amendment-passes-to-another-item.md)
+- [A hash that differs between processes changed a replay, and nobody was asked](N5004-a-hash-changes-a-replay-unasked.md)
+- [An effect ended as `kept`, though nobody had said so](N5005-kept-though-nobody-said-so.md)
+- [`apply --limit 0`, which a refusal advises, was refused](N5006-limit-0-is-refused.md)
+- [A posting's answer kept the revoked value, unasked](N5007-a-postings-answer-keeps-the-revoked-value.md)
+- [A restored row that had missed a backfill was not asked about](N5008-a-restored-row-misses-a-backfill.md)
+- [An amendment of one member dropped a write's citations](N5009-an-amendment-drops-citations.md)
+- [An adjustment's answer replaced that of the whole charge](N5010-an-adjustments-answer.md)
+- [A posting to the wrong account was adjusted by 0](N5011-an-adjustment-to-another-payee.md)
+- [A repeated order to amend was refused, though it was saved](N5012-a-repeated-amendment-is-refused.md)
+- [N5101: When two disks run low, the third node fills them, and reads stop](N5101-two-low-disks-are-filled-by-the-third.md)
+- [N5102: Healing one dead node fills every sound disk](N5102-healing-fills-the-sound-disks.md)
+- [N5103: A repair whose rows are read again later kills every node](N5103-rows-that-are-read-later-kill-nodes.md)
+- [N5104: A mere plan uses up the disks' reserve, and reads stop](N5104-plan-uses-up-the-reserve.md)
+- [N5105: While a fleet answers its decisions, no repair ends](N5105-answers-of-a-fleet-starve-repairs.md)
+- [N5106: A node that returns fills its own disk with half-fetched snapshots](N5106-returning-node-fills-its-own-disk.md)
+- [N5201: The mirror kept an erased customer's row of a rolled-back table](N5201-mirror-keeps-rolled-back-rows.md)
+- [N5202: A restore to before a service was deployed ended the mirror](N5202-restore-before-a-service-ends-the-mirror.md)
+- [N5203: One damaged later log made a restore bring erased customers back](N5203-damaged-later-log-unerases.md)
+- [N5204: `restore status` showed an erased customer's payloads](N5204-restore-status-shows-erased-customer.md)
+- [N5205: `history-lost` showed an erased customer's references](N5205-history-lost-shows-erased-customer.md)
+- [N5206: After `keepDays` was raised, a restore served an erased customer](N5206-raised-keepdays-outlives-gone.md)
+- [N5207: A drained node kept an erased customer in its shared log](N5207-drained-node-keeps-erased-customer.md)
+- [N5208: `backlogs` showed an erased address in a receiver's error](N5208-backlog-shows-erased-address.md)
+- [N5209: A restored partition erased what new calls had written](N5209-restored-partition-erases-new-calls.md)
+- [N5210: After a restore, look-ups read erased rows](N5210-restored-look-ups-see-erased-rows.md)
+- [N5211: `import` passes a key that starts with a slash, and loads part of the file](N5211-import-passes-a-key-with-a-slash.md)
+- [Erasing one customer lost another, and brought the erased one back](N5301-erasure-takes-a-neighbours-row.md)
+- [Erasing a key lost the row that had left it](N5302-erasure-under-a-reused-key.md)
+- [After an upgrade, an erasure took the next row's former key](N5303-erasure-takes-the-next-row.md)
+- [A witness's lock timeout failed commits during upkeep](N5305-witness-times-out-on-the-inbox.md)
+- [A failed block of the psycopg wrapper half committed](N5308-psycopg-block-half-commits.md)
+- [N5402: A saved revocation was dropped by its own retry](N5402-saved-revocation-is-dropped-by-its-retry.md)
+- [A bill that moved to another partition was sent again](moved-bill-is-sent-again.md)
+- [Readers awaited `read-lost` if a whole leader was lost](read-lost-that-the-oracle-denies.md)
