@@ -32,7 +32,7 @@ record AmendmentFile(RecordFile records, List<String> ignored) {
             return true;
           }
 
-          /** Values may be any text, and no header has an action's id. */
+          // Values may be any text, and no header has an action's id.
           @Override
           public boolean couldBeHeader(List<String> first, List<String> cells) {
             return Columns.areSame(first, cells);
