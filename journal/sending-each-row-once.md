@@ -34,7 +34,10 @@ Sends were found in one part of a transaction at a time, by key, among the entri
 The call is made by the part that has the last change. An earlier part may have worked a derived column out, so those columns are then read from the cells.
 A transaction that 0.7.0 packed and had not reported is sent as that release would have sent it.
 
-Tuples prove nothing across a rewrite of the table, or a move to another partition. Both are asked about.
+Tuples prove nothing across a rewrite of the table, or a move to another partition. Both are asked about. The first guards against those had holes, which a second check found within the hour (N5304, N5309).
+
+The query was at first quadratic in the updates of one row: 5,000 took 4 s, since the planner hashed the one new row and read all changes again each time. With its estimate raised they take 20 ms.
+An adapter with 256 MB packed 50,000 bills that were inserted, renumbered and mostly deleted in under 5 s.
 
 ## The order of commits
 
@@ -47,6 +50,6 @@ Transactions were ordered by their last writes. That is right for each row, but 
 | Record each reader's snapshot, and put the writers that it lacks after it | It also covers a slow commit. But under repeatable read a transaction can depend on one that its snapshot lacks, and ties have no right order |
 | **A deferred trigger takes one more turn, in each transaction that writes a table which a rule joins** | Chosen. Deferrable keys had one already, for each row. Now there is one for each transaction, in two steps, so that it outlasts `SET CONSTRAINTS` and the application's deferred triggers |
 
-**It leaves** the moment between that turn and the commit's becoming visible, which is the flush of the log, or the life of a prepared transaction. An order that both reads and ends within it is unexplained, and the repair's `unseen-readers` question lists it.
+**It leaves** the moment between that turn and the commit's becoming visible, which is the flush of the log, or the life of a prepared transaction. A replica, and a transaction that has been made read-only, take no such turn, since it failed them (N5306, N5307). An order that both reads and ends within it is unexplained, and the repair's `unseen-readers` question lists it.
 
 The old trigger's table had the name of a sequence of 0.5.0. In a database that came from that release, it was therefore never made. The new one has another name.

@@ -2,6 +2,7 @@ package dev.unpick.cli.attach;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.lab.attach.Billing;
 import dev.unpick.lab.attach.ShopSql;
 import dev.unpick.model.Json;
 import dev.unpick.model.view.DecisionFilter;
@@ -61,6 +62,22 @@ class ErasureWithRulesTest extends WithRules {
     shop.revoke("bot");
     keepAll();
     assertThat(total("bob")).isEqualTo("200");
+  }
+
+  @Test
+  void aBillThatWaitsDoesNotBringItsCustomerBackIntoAService() throws Exception {
+    orderAndBill("ann", "jam");
+    shop.unpick.startErasing(List.of("shop.bills:customer", "billing"), "ann");
+    shop.unpick.advance(Duration.ofSeconds(3));
+    shop.restartAdapter();
+    shop.settle();
+    shop.unpick.settle();
+    assertThat(paid()).containsEntry("ann", 50L);
+    assertThat(shop.unpick.exists(Billing.INVOICES, "ann/ann")).isFalse();
+
+    run("biller", ShopSql.bill("ann"));
+    shop.settle();
+    assertThat(shop.unpick.get(Billing.TOTAL, "ann/ann")).as("a later one").isEqualTo(50);
   }
 
   @Test
