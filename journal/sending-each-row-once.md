@@ -52,4 +52,16 @@ Transactions were ordered by their last writes. That is right for each row, but 
 
 **It leaves** the moment between that turn and the commit's becoming visible, which is the flush of the log, or the life of a prepared transaction. A replica, and a transaction that has been made read-only, take no such turn, since it failed them (N5306, N5307). An order that both reads and ends within it is unexplained, and the repair's `unseen-readers` question lists it.
 
+**It costs** the application one more insert, delete and insert for each such transaction. This is the server process's CPU time in milliseconds, with the guide's rules, on PostgreSQL 15.
+The databases took turns in a shuffled order, on a machine that others kept busy. Each figure is the median of three rounds, and the last column also has this release's other changes to the triggers.
+
+| Transaction | Not attached | 0.7.0 | Now |
+|---|---|---|---|
+| One update of an item | 0.16 | 0.24 | 0.37 |
+| An order of one line, with its bill | 0.90 | 1.42 | 1.79 |
+| An order of 20 lines, with its bill | 2.29 | 3.38 | 3.96 |
+
+With the turn's function called for each row, the three had cost 1.8, 1.3 and 1.2 times what they did in 0.7.0. Tables that no rule joins take no turn.
+Taking one only when a column that a rule reads has changed would spare the first row, but a trigger that names a column stops migrations from changing its type.
+
 The old trigger's table had the name of a sequence of 0.5.0. In a database that came from that release, it was therefore never made. The new one has another name.

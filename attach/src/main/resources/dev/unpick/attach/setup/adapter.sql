@@ -68,6 +68,17 @@ create or replace function unpick.path_of(rel oid) returns text language sql sta
   from pg_class where oid = rel
 $$;
 
+-- A superuser may be upgrading another role's installation, whose triggers and adapter need the new tables.
+do $$
+declare
+  installer regrole := (select relowner from pg_class where oid = 'unpick.installation'::regclass);
+  added regclass;
+begin
+  for added in select oid from pg_class where relnamespace = 'unpick'::regnamespace and relkind in ('r', 'v') and relowner <> installer loop
+    execute format('alter table %s owner to %s', added, installer);
+  end loop;
+end $$;
+
 -- Default privileges may have granted some of this to the application.
 do $$
 declare

@@ -51,6 +51,19 @@ class HostedTest extends OnPostgres {
   }
 
   @Test
+  void anUpgradeByASuperuserLeavesItsNewTablesToTheOwner() throws Exception {
+    attachAsOwner("create table items (id int primary key deferrable)");
+    shop.admin.script(
+        "drop table unpick.reading, unpick.due_turns; update unpick.installation set format = 4");
+    Installation.require(shop.admin, "shop").upgrade(shop.admin);
+
+    shop.as("bot", "insert into items values (1)");
+    shop.restartAdapter();
+    shop.settle();
+    assertThat(shop.admin.number("select recorded from unpick.reading")).isOne();
+  }
+
+  @Test
   void anOwnerRecordsBlocksUndoesMigratesAndRemoves() throws Exception {
     attachAsOwner(ITEMS);
     shop.as("bot", "do $$ begin " + BAD_PRICE + "; end $$");
