@@ -18,3 +18,14 @@ The topology's records are [frozen](format-changes.md), so there could be no new
 - A node that is down while an upgrade is taken back still has its file. If its link is there too, it starts the new build and is cut off, until the owner removes that. The upgrade's notes say so.
 - If a group's majority is down during a failed switch, repairs wait until it is started.
 - The earlier release makes the decision and does the waiting. So from 0.7.0, only the check and `finishing` are new.
+
+## What was run
+
+`HISTORY=400000 lab/upgrade/run --switch 4ce618cff` ran twice at 1,000 writes a second, on eight cores of a machine with a load of 70 to 140. No write was unserved in either.
+
+| Seed | Longest write | Verdict |
+|---|---|---|
+| 307436464 | **15.7 s** | **Failed** for that wait, and the oracle called it wrong. The harness had given it `{"erased":true}` as decisions' inputs, which a repair's view shows after any erasure in their partition. It now takes them from the listing of decisions. That run was not judged again |
+| 1186932156 | 5.6 s | Right, with that harness |
+
+The wait after the switch was not profiled, and nothing was changed to shorten it.
