@@ -56,4 +56,6 @@ The load differed between those two runs. One more with the patch was right too,
 **It came after 0.7.0,** once a second model had read it. K42's script passes with it. In the test kit a ring of 2,000 hops took 3,719 commits of one partition before, and takes fewer than 500 (`RingOfLookUpsTest`).
 That test also feeds a partition wrong predictions, with and without a failover, and catches two planted faults. The benchmarks were not run with it. Three tests had used a ring to make a repair slow, and now do so in other ways.
 
+The patch gave its table the tag `7`, under which c61fad5d and eb0069d9 had stored a flag in an epoch's space. A partition with such an epoch open could not start (`StoredOrdersTest`, `StoredPhasesTest`). It has a tag now that no release has used.
+
 The request still waits for the switch. Only the ring's repair is quicker.
