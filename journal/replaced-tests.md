@@ -633,3 +633,56 @@ The model that changed these wrote the entries, so another has yet to check them
 | `EffectReviewsTest.stepsAreSearchedOnlyForWhatIsReleased…` | It demanded that a search is dropped for a later epoch. It now demands that the search ends, and that the next is for the latest | The old demand was N4508 |
 | `WhatRepairsLeaveTest` (two cases), `FenceTest.slowOldHistoryFencesNoReader…` | Their repairs are slowed by a held partition, and by slower jobs | A scout now ends the old rings before the request is made. No assertion changes |
 | `SumsAreExact`, for counters | `CountersMoveAsShown` replaces it, and compares each counter in history with the repair and without | The old check made the same wrong sum as the engine (N4006). A row that a live write set while the repair was applied may count either way |
+
+## The second reading after 0.7.0
+
+A model that wrote none of them read every change to an existing test, check, planted fault and part of the oracle from 4ce618cff to 6fdbf367a, against the promises of 0.7.0.
+It ran nothing, so each gap is argued from the code, and each remedy is untried. Cases that were only added are left out.
+
+### Weaker than the promise
+
+| Change | Its reason | Verdict | What would make it as strict |
+|---|---|---|---|
+| The oracle drops the writes of any action that the record marks `erased` | A late call to an erased key loses its writes | **Weaker.** `verify` passes a wrong mark, which is a lost write. `LaterWritesStand` checks marks only for keys that an order names, and not after the coordinator has lost orders, nor in a run of over a day | The oracle and `ErasedStaysErased.note` demand that a marked action's key has been erased. The oracle also demands that its era is before that order |
+| The oracle's `Erasures` takes a replay's pieces from the record | A large key is erased in pieces | **Weaker.** The last piece must finish the key, which is right. But any piece that a replay made may delete another key's row | `judge` leaves out of such a piece every row of another key |
+| `SumsAreExact` accepts `XXX` once a release has been lost | A worth cannot be worked out without its code | **Weaker,** and more than its author says. It also skips the check of `--max`, and excuses repairs that began after the release was found again | Check the limit in any case. Excuse the sum only if `Rollout.presence` is not `LOADED` during that repair |
+| `CountersMoveAsShown`, in place of the counters of `SumsAreExact` | The old check made the engine's wrong sum | Rightly replaced, but **weaker** than it says. Its range grows with a live set during any repair, also one that ended before this one began | Remember which repairs were applied at each commit, and ask for this one |
+| `LiveWritesContinue` accepts a 403 after a loss, and `ErasedStaysErased` checks its key | A repeated request must not undo an erasure | **Weaker.** Any loss in any group at any time excuses it for good, where the changelog says a day. The key is sought in the command's text, so an erasure of `k1` excuses `k12` | Compare the request's own key. Demand a loss after the order, within a day |
+| `ErasedStaysErased.takesBackAnotherKeys` | An erased action must still refund the customer whose effect it took over | Right for that, but **weaker:** one such effect excuses the whole step, even if its own key is erased too | Every effect that the step takes back must be of another key that is not erased |
+| `standin.Accounts` nets no erased action's effects | They are no longer paired | **Weaker.** It asks whether the key is erased by now, so it also excuses a move that was reversed and sent again before the erasure | Enter by themselves only the stages after the erasure |
+| `OrdersAreAsGiven` and the oracle's `Orders` take the engine's word that an amendment is an answer | Only an answer vouches for what was read | Stricter than 0.7.0 about citations, but **no second opinion.** An engine that stored every amendment as an answer would pass both, and could no longer overrule an `undo`. Only `AmendedCitationsTest` is left to notice | `inOwnWords` demands that the action awaited `cited-read-changed`, in history or in that plan |
+| The oracle's `AmendedInput` asks the model's rule about an item that has changed in its place | Another item took the amendment | The old rule was the bug. But this is the engine's rule, so `verify` is **no second opinion,** and its page does not say so | Write the table of [N5003](bugs/N5003-an-amendment-passes-to-another-item.md) anew in the oracle |
+| `RetrialTest` and `FenceTest` expect `under-repair` where they expected `rejected`, and `aBagThatIsFull…` is gone | A draft may not be final | **Weaker** than 0.7.0's "If the right value rejects it too, it is rejected at once". The bug was real, and its new cases are right. But the absent service of the old `RetrialTest` had no handler and could change nothing, so those cases demanded the promise and no bug. The manual was narrowed | Keep `aBagThatIsFull…` and the purchase at rank 6 as expected failures, with a service that has no handler |
+
+### The rest
+
+| Change | Its reason | Verdict |
+|---|---|---|
+| `LostDraftsTest`, `LostEndsTest`, `LostPatchesTest`, `LostStopsTest`, `ReusedRepairNumberTest` and `ErasureTest` use `goBackTo` for `resumeFrom` | A resumed coordinator takes no order until it has heard every partition | Rightly changed: they needed an order to be taken too early. No assertion is lost. They no longer play a resume. `ResumedCoordinatorTest` shows the refusal, though not for `apply`, `discard` or `patch` |
+| `LostStopsTest.aPlanOfDecisions…` also demands `done` | The plan is finished whole | Stricter |
+| `PlansTakeNoNumbers` allows a gap when a leader finds a loss | The manual allows it | Rightly changed. It also excuses each sequence's next number after that batch, and takes the engine's word for the loss |
+| `ErasedStaysErased`: a late action excuses no row | Late calls | Stricter |
+| `ErasedStaysErased` looks for the key in its last three erased actions, not its first three. Not listed by its author | None given. Late actions are last | As strict, on another sample. Both ends would be better |
+| `PrivacyDesk.mayHaveErased` goes by the action | Inputs are hidden by action | As strict, once the mark is checked |
+| `Feature.withErasures`, `Outages`, `Plot` and `StrayHints` draw more. The last is not listed | Late calls, slow returns, and wrong guesses of look-ups | Wider. But an old seed now plays another story, so its passing shows nothing. Two in five outages with a deployment now have it afterwards |
+| `CellsSwitchWhole` | A call that was left to the replay is no live write | Rightly changed |
+| `RelapsesAreCounted` | Stored counts name an epoch too late | As strict |
+| `Replicas.actions` and its five users | They read one page of history | Stricter, or the same in `QuestionsAreListed` |
+| The oracle's `Orders.add` ignores a question that equals an earlier one | A second loss raises it again | Rightly changed. The manual asks about a call that has run again, and equal questions name the same run |
+| The oracle's `Trial.isVouchedFor`, `RestoredRows` and `PostingAnswers` | Three missing decisions | Stricter. The record's word counts only for actions of earlier releases |
+| The oracle's `Deployed.declares` | A patch's release was never activated there | Rightly changed |
+| `verify`'s `RevisionScan` | A late action is erased too | As strict, once the mark is checked |
+| `Testbed.withAmendments` | A repair's summary hides inputs | As strict: it reads the same inputs from the listing |
+| `Machines.awaitUpgrade` | The new stage `finishing` | As strict: `done` is still awaited |
+| `TestCluster.advanceTo` gives the word for `gone` | It has no files or backup | As strict. It stands in for the node, so it shows nothing about the node's word |
+| `EffectReviewsTest` | It demanded that a search is dropped | Rightly changed, and stricter |
+| `WhatRepairsLeaveTest`, `FenceTest.slowOldHistory…` | The scout ends their rings | As strict. Both still demand that the repair is under way |
+| `RulesTest` settles before two revocations | They expected a wrong charge first | Rightly changed. `SendsTest` has the bills that wait |
+| `RuleTrapsTest.theSameValue…` | The minute is gone | Stricter |
+| `RuleTrapsTest.soIsOneThatLostARace…` | Its old race is now explained | As strict |
+| `StoredRulesTest` | It expected a second charge unasked | Rightly changed. It also answers every `maybe-sent` without saying which it expects, but the final sums are exact |
+| `JarHandlerTest`, `Tills`, `LabJarTest` | The flag that they asserted is gone | Stricter: a repair must now ask. Nothing guards the cost of a replay's second run any more |
+| `RestoreTest`, `LinksTest`, `OrderOfChangesTest`, `UpgradePlannerTest` | New words, version, table and name | As strict |
+| `AttachedRepairTest`, `OwnershipTest`, `AmendmentFileTest`, `CompensationTest`, `LateRoundsTest`, `WaitingCallsTest`, `SharedLogTest`, `RulesTest.theRowsThatWait…` | New signatures | As strict |
+| `Shop`, `WithRules`, `Rig`, `FakeNode`, `AnyClaimsProvider`, `SimulatedNetwork`, `CounterMachine`, and the fixtures of `SavedLoginTest`, `HttpConnectionsTest`, `MachineDriverTest`, `RestoredRowDecisionTest` and Python's `test_connection.py` | New cases need them | As strict for the old cases |
+| Six planted faults | Their lines have changed | Each plants the same fault. Whether its test still catches it was not tried |
