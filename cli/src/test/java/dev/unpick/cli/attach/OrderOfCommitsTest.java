@@ -3,6 +3,7 @@ package dev.unpick.cli.attach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.lab.attach.ShopSql;
+import dev.unpick.testsupport.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,23 @@ class OrderOfCommitsTest extends WithRules {
         "savepoint s; update items set pence = 1; rollback to s; update items set pence = 120"
       })
   void anOrderBehindAnOpenCorrectionMetTheAgentsPrice(String correction) throws Exception {
+    orderBehind(correction);
+    shop.revoke("bot");
+    keepAll();
+    assertThat(total("a")).isEqualTo("200");
+    assertThat(paid()).isEqualTo(Map.of("a", 200L));
+  }
+
+  /** Such a correction can take no turn at its commit. */
+  @Test
+  void soDidOneBehindACorrectionThatWasMadeReadOnly() throws Exception {
+    orderBehind("update items set pence = 120 where sku = 'tea'; set transaction read only");
+    shop.revoke("bot");
+    assertThat(listed("items")).anyMatch(it -> it.contains("lines.pence of a"));
+    KnownBug.stillBreaks(() -> assertThat(total("a")).isEqualTo("200"));
+  }
+
+  private void orderBehind(String correction) throws Exception {
     open();
     shop.as("bot", BAD_TEA);
     shop.settle();
@@ -32,11 +50,6 @@ class OrderOfCommitsTest extends WithRules {
     shop.as("clerk", "commit");
     shop.settle();
     assertThat(paid()).isEqualTo(Map.of("a", 600L));
-
-    shop.revoke("bot");
-    keepAll();
-    assertThat(total("a")).isEqualTo("200");
-    assertThat(paid()).isEqualTo(Map.of("a", 200L));
   }
 
   @Test
