@@ -71,7 +71,7 @@ final class ErasureReachTest extends OnPostgres {
       })
   void herFormerKeysGoToo(String change) throws Exception {
     attach(ACCOUNTS);
-    shop.as("bot", change.split("; (?=update)"));
+    shop.as("bot", change.split("; (?=update)", -1));
     erase("ann2", "accounts");
     undoTheBot();
     assertThat(shop.rows("accounts")).containsExactly("(bob,other,0)", "(cy,\"other too\",0)");
@@ -134,7 +134,7 @@ final class ErasureReachTest extends OnPostgres {
       })
   void whatHerDeleteWouldHaveCascadedToGoesToo(String deletes) throws Exception {
     attach(FAMILY);
-    shop.as("bot", deletes.split("; "));
+    shop.as("bot", deletes.split("; ", -1));
     erase("7", "customers");
     undoTheBot();
     assertThat(shop.rows("lines")).containsExactly("(2,2,other)");
@@ -246,7 +246,7 @@ final class ErasureReachTest extends OnPostgres {
         insert into people values (4, 'bob'); insert into carts values (1, 4, 'of bob')
         """);
     shop.as("bot", "delete from carts");
-    for (String step : steps.split(" / ")) {
+    for (String step : steps.split(" / ", -1)) {
       String[] parts = step.split(": ", 2);
       shop.as(parts[0], parts[1]);
     }
