@@ -12,7 +12,7 @@ Each new leader also rewrote its file of reigns on every replica, with two syncs
 | Rule | What it removes |
 |---|---|
 | A vote goes into the node's shared log, like an entry. It moves to the `vote` file when the replica tidies. A replica joins that log as it opens | Any number of elections cost a node a few syncs |
-| A candidate that nobody has refused asks again in the same term. Its time runs only once its own vote is on disk, and a voter's once its vote has left | A slow disk causes no new term, and so no more syncs |
+| A candidate that nobody has refused asks again in the same term, [seven times at most](bugs/a-candidate-for-ever.md). Its time runs only once its own vote is on disk, and a voter's once its vote has left | A slow disk causes no new term, and so no more syncs |
 | Tidying and saving reigns take turns, four at a time in a node, and hold up no write while they wait | The shared log waits behind four syncs of theirs, and not hundreds |
 | Without a leader, members' turns move apart by twice the slowest write | Five voters no longer split every vote |
 

@@ -8,17 +8,24 @@ import java.util.List;
  * voter whose disk takes longer than a vote lasts is still heard. Only under the group's lock.
  */
 final class Ballot {
+  /** A candidate keeps the others from standing, so silence must not keep it one for ever. */
+  private static final int MOST_ASKINGS = 7;
+
   final Message.AskVote ask;
   final List<String> peers = new ArrayList<>();
 
-  /** Whether the candidate's own vote is on disk. Nobody is asked before that. */
-  boolean isOpen;
+  /** Nobody is asked before the candidate's own vote is on disk. */
+  int askings;
 
-  /** Only a refusal shows that another term could go better. */
+  /** A refusal shows that another term could go better. */
   boolean isRefused;
 
   Ballot(Message.AskVote ask) {
     this.ask = ask;
+  }
+
+  boolean isSpent() {
+    return isRefused || askings >= MOST_ASKINGS;
   }
 
   /**

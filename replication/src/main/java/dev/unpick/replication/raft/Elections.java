@@ -24,7 +24,7 @@ final class Elections {
   /** After a start. If the group has a leader, that has tried to reach this replica by then. */
   private static final int FIRST_TICKS = 2;
 
-  /** How long a candidate waits for votes. Unless one was refused, it then asks again. */
+  /** How long a candidate waits for votes. It then asks again, until its ballot is spent. */
   private static final int ROUND_TICKS = 10;
 
   private static final int EAGER_MILLIS = 10;
@@ -98,9 +98,9 @@ final class Elections {
   /** A new term would only add syncs to a disk that is the reason for the silence. */
   private void endRound() {
     Ballot own = ballot;
-    if (own == null || !isCandidateIn(own.ask.term()) || own.isRefused || !mayStand()) {
+    if (own == null || !isCandidateIn(own.ask.term()) || own.isSpent() || !mayStand()) {
       suspect();
-    } else if (own.isOpen) {
+    } else if (own.askings > 0) {
       askAll(own);
     }
   }
@@ -251,7 +251,7 @@ final class Elections {
     if (!isCandidateIn(own.ask.term())) {
       return;
     }
-    own.isOpen = true;
+    own.askings++;
     reassure();
     Ballot.Round round = own.new Round();
     for (String peer : own.peers) {

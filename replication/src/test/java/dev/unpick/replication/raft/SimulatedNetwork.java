@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /** Time, links and threads for real groups, all on one thread and from one seed. */
@@ -45,6 +46,9 @@ final class SimulatedNetwork {
   final Map<String, Set<String>> readFrom = new HashMap<>();
 
   final Map<String, Integer> readsLeft = new HashMap<>();
+  /** Tells, by its sender, whether a request is turned away before a replica sees it. */
+  BiPredicate<String, Message> turnsAway = (_, _) -> false;
+
   boolean sharesSyncs;
   int leastDiskMillis;
   int lossPercent;
@@ -164,6 +168,9 @@ final class SimulatedNetwork {
           return;
         }
         after(RaftGroup.VOTE_LIFETIME_MILLIS, () -> once.complete(new Message.Refusal("lost")));
+        if (turnsAway.test(self, request.unsealed())) {
+          return;
+        }
         after(
             delay(),
             () ->

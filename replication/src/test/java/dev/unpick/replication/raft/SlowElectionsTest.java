@@ -54,6 +54,25 @@ class SlowElectionsTest extends SimulatedGroup {
     assertThat(ownFilesOf(others)).isEqualTo(before);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aCandidateThatGetsNeitherYesNorNoMakesWayForAnother(long seed) throws IOException {
+    found(seed);
+    network.runFor(1000);
+    var candidates = new ArrayList<String>();
+    network.turnsAway =
+        (sender, request) ->
+            request instanceof Message.AskVote ask
+                && !ask.trial()
+                && candidates.add(sender)
+                && sender.equals(candidates.getFirst());
+
+    cluster.kill(leader().name);
+
+    cluster.runUntil("another leads", () -> !cluster.leaders().isEmpty());
+    assertThat(leader().name).isNotEqualTo(candidates.getFirst());
+  }
+
   private List<String> ownFilesOf(List<String> nodes) throws IOException {
     var contents = new ArrayList<String>();
     for (String node : nodes) {
