@@ -46,6 +46,7 @@ final class SimulatedNetwork {
   final Map<String, Set<String>> readFrom = new HashMap<>();
 
   final Map<String, Integer> readsLeft = new HashMap<>();
+
   /** Tells, by its sender, whether a request is turned away before a replica sees it. */
   BiPredicate<String, Message> turnsAway = (_, _) -> false;
 

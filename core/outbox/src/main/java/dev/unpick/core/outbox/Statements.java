@@ -112,20 +112,20 @@ final class Statements {
   /** Null unless they cover the reference of each of an effect's forms. */
   @Nullable Found find(EffectId id, List<Run.Effect> forms) {
     long clock = state.get().clock;
-    var places = new LinkedHashMap<String, String>();
-    forms.forEach(form -> places.put(Review.addresseeOf(form), form.kind()));
+    var places = new LinkedHashMap<String, Run.Effect>();
+    forms.forEach(form -> places.put(Review.addresseeOf(form), form));
     // A lost repair may have sent it somewhere else.
     for (Holding own : orNone(isInForce() ? lists.get(new Name(clock, true, id.token())) : null)) {
-      places.put(Review.addresseeOf(own.effect()), own.effect().kind());
+      places.put(Review.addresseeOf(own.effect()), own.effect());
     }
     var found = new Found(new ArrayList<>(), new ArrayList<>());
     for (var place : places.entrySet()) {
-      Word word = wordOn(place.getValue());
+      Word word = wordOn(place.getValue().kind());
       if (word == null || word.clock < id.action().position().clock()) {
         return null;
       }
       Listed listed = lists.get(new Name(clock, false, place.getKey()));
-      if (listed == null && word.others == null) {
+      if (listed == null && (word.others == null || mayBeListedAmiss(clock, place.getValue()))) {
         return null;
       }
       if (listed != null || word.others == Others.EMPTY) {
@@ -134,6 +134,13 @@ final class Statements {
       }
     }
     return found;
+  }
+
+  /** A line for 123 may have been meant for 000123, which then is not among the others. */
+  private boolean mayBeListedAmiss(long clock, Run.Effect form) {
+    return Respellings.of(form.reference()).stream()
+        .map(spelling -> Review.addresseeOf(new Run.Effect("", form.kind(), spelling, "")))
+        .anyMatch(addressee -> lists.get(new Name(clock, false, addressee)) != null);
   }
 
   /** Call it when entries have expired. */

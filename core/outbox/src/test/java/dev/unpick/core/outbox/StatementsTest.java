@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a loss, one word about a kind says what its receiver holds, for all repairs to come. */
@@ -61,6 +62,29 @@ class StatementsTest {
         .isInstanceOfSatisfying(
             Reply.Refused.class, it -> assertThat(it.detail()).contains("nothing stands"));
     assertAsked(charge);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "000123, 123",
+    "000123, 123.0",
+    "1001, 1001.0",
+    "12.10, 12.1",
+    "4000123412341237, 4000123412341230",
+    "4000123412341237, 4000123412341240",
+    "A-777, =\"A-777\""
+  })
+  void aReferenceThatASpreadsheetMayHaveRespeltIsAskedAbout(String real, String listed) {
+    EffectId respelt = rig.delivered(effect(CHARGE, real, "3"));
+    rig.resume();
+    var nothing = new Holdings.Item(null, listed, NullNode.getInstance(), null, null);
+    rig.state(CHARGE, Json.write(new Holdings(List.of(nothing), UNCHANGED)));
+
+    rig.repair(respelt, null);
+    assertAsked(respelt);
+
+    rig.repair(charge, null);
+    assertThat(sentTexts()).containsExactly("-9");
   }
 
   @Test

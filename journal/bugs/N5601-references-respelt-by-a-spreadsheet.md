@@ -1,0 +1,17 @@
+# `decision holds` refunded twice after a spreadsheet had dropped leading zeros
+
+**Found by** an outside check of the fixes to files and nodes, by a model.
+
+**How it showed.** After a restore, the provider's export said that three charges were gone. It had been through a spreadsheet, so `000123` was `123`, and a reference of 16 digits ended in 0.
+With `--others unchanged`, those two were refunded again, and nobody was asked.
+
+**Cause.** The command line knows a spoilt reference only by its look, and these look sound. The true reference then counted among the others.
+
+**Fix.** Before an effect counts among the others, it looks for what a spreadsheet would have made of its reference (`Respellings`). If that is listed, the effect is asked about.
+Nothing new is stored, and the console and the API get the same guard. A needless question comes if both `123` and `0123` are real references, and only the first is listed.
+
+**Rejected.** Refusing a file with references that match no effect: after a loss, a receiver rightly holds things of which the cluster knows nothing.
+
+**Left.** A reference that was taken for a date, such as `1-Sep` for `SEP-1`. Its form depends on the locale.
+
+**Test.** `StatementsTest.aReferenceThatASpreadsheetMayHaveRespeltIsAskedAbout`.
