@@ -14,7 +14,8 @@ A request's calls, results and postings can run long after it: a partition is do
 |---|---|---|
 | Before the order | The erasure, still to come | Runs as usual, and is deleted with the rest |
 | Before the order | The erasure, done | Is recorded as erased. Its writes are dropped, also in every replay. Its calls go on, so others' totals come out right |
-| After the order | A partition that has not heard of it, or has yet to delete the key | Waits |
+| After the order | A partition that has yet to delete the key | Waits |
+| After the order | A partition that has not heard of it | Waits if its request's own key had been erased, or that partition has just lost history |
 | After the order | The erasure, done | Is ordinary |
 
 So one order erases a key once. The state is `erased` only when every running partition has heard, so a request that is sent after that is in the new era.
@@ -40,14 +41,20 @@ Running the others could bring her back unseen, and erasing them loses an acknow
 
 ## What it costs
 
-- Nothing in a record, and a byte in a call, until the cluster's first erasure. After that 9 bytes in each. These are counted from the encodings.
-- A call waits while its sender has heard of an order and its receiver has not. If the coordinator fails just then, that lasts until it is back.
-- A posting or a result reads its sender's record, once the cluster has had an erasure.
+- Nothing in a record, and a byte in a call, until the cluster's first erasure. After that 11 bytes in each, and up to 18 while a partition is out of touch. These are counted from the encodings.
+- An erased key's new call waits while its receiver has not heard of the order, which takes the coordinator.
+- A posting or a result reads its sender's record.
+
+## A partition that is out of touch
+
+`erased` does not wait for a silent partition that no order names, or every erasure would stay open while any service is down. The first design took that one to hear on its return, and held every call with a later era at a receiver that had not heard. A third check, by a model, broke both with the coordinator away: a returning partition's new calls lost their writes (N5401), and all keys' calls to another waited (N5403).
+
+Without word from the coordinator, nothing can order a request against an erasure that it has not heard of. So a partition that has had none for 550 ms, or has just had such a gap, adds its clock value to the era. The request is then earlier only if that clock says so too.
 
 ## Left
 
-A partition that no order names, and that serves while it is cut off from the coordinator, is silent, and `erased` does not wait for it. Its requests count as earlier until it hears, so their calls to the erased key lose their writes.
-Waiting for it would keep every erasure open while any service is down.
+- Out of touch *and* with a wrong clock, a request within that error of an order can land on the wrong side.
+- If a key is erased only in a service that is down, a new call that runs there before the order arrives is deleted by it. The state is still `erasing` then.
 
 ## The check
 

@@ -14,6 +14,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.DroppedCorrection;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Paging;
+import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,22 @@ class ErasedMoneyTest {
     shop.pass(60);
     assertThat(shop.paid("bob")).isZero();
     assertThat(shop.paid("ann")).isZero();
+  }
+
+  @Test
+  void aChargeThatWasHandedOverBeforeItsOwnKeyWasErasedIsNotReversed() {
+    bothBid();
+    unpick.receivers().behave(CHARGE, _ -> Outcome.notSent("Busy", 1_000_000));
+    unpick.startRevoking("bot");
+    shop.pass(5);
+    unpick.startErasing(EVERYWHERE, "bob");
+    shop.pass(2);
+
+    unpick.receivers().behave(CHARGE, _ -> Outcome.done(""));
+    shop.pass(60);
+    assertThat(shop.paid("ann")).isEqualTo(10);
+    // N5405
+    KnownBug.stillBreaks(() -> assertThat(shop.paid("bob")).isEqualTo(300));
   }
 
   @Test

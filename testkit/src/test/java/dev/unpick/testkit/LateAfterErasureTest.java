@@ -74,6 +74,7 @@ class LateAfterErasureTest {
   @ValueSource(ints = {0, 30})
   void aChainOfCallsThatOutlastsTheErasureLeavesNoRow_andStillReachesOtherKeys(int shopAhead) {
     shop.partition("shop", "ann").skew(Duration.ofSeconds(shopAhead));
+    shop.pass(3); // A jump of the clock looks like a pause, in which an order may have been missed.
     unpick.settleAfterEachWrite(false);
     shop.partition("billing", "ann").stop(0);
     shop.call(BUY, "ann", "old");
@@ -105,6 +106,36 @@ class LateAfterErasureTest {
     assertThat(unpick.get(OWED, "ann")).isEqualTo(10);
     assertThat(unpick.get(OWED, "total")).isEqualTo(20);
     assertThat(unpick.get(STATE, "ann/new")).isEqualTo("invoiced");
+  }
+
+  @Test
+  void aCallerThatWasAwayForTheOrderDoesNotLoseHerNewCalls() {
+    unpick.settleAfterEachWrite(false);
+    Group caller = shop.partition("shop", "ann");
+    caller.stop(0);
+    assertThat(unpick.erase(List.of("billing"), "ann").state()).isEqualTo(Erasure.State.ERASED);
+    unpick.cluster().coordinator().stop(0);
+    caller.start();
+    shop.pass(2);
+
+    shop.call(BUY, "ann", "new");
+    shop.pass(2);
+    assertThat(unpick.get(OWED, "ann")).isEqualTo(10);
+  }
+
+  @Test
+  void anotherKeysCallsDoNotWaitForAnOrderThatTheirReceiverHasMissed() {
+    unpick.settleAfterEachWrite(false);
+    Group receiver = shop.partition("billing", "bob");
+    receiver.stop(0);
+    unpick.erase(List.of("shop"), "ann");
+    unpick.cluster().coordinator().stop(0);
+    receiver.start();
+    shop.pass(2);
+
+    shop.call(BUY, "bob", "1");
+    shop.pass(2);
+    assertThat(unpick.get(OWED, "bob")).isEqualTo(10);
   }
 
   @Test
@@ -166,13 +197,13 @@ class LateAfterErasureTest {
   }
 
   @Test
-  void aPostingThatHerMissingAccountRefusesAsksNobody() {
+  void aPostingThatHerMissingAccountRefusesIsPutToAPerson() {
     unpick.as("bot").set(PRICE, "tea", 300L);
     shop.call(POST, "ann", "1");
     unpick.erase(List.of("billing"), "ann");
 
     unpick.revoke("bot");
-    assertThat(shop.inspect().decisionGroups(DecisionFilter.OPEN)).isEmpty();
+    assertThat(shop.inspect().decisionGroups(DecisionFilter.OPEN)).hasSize(1);
     assertThat(unpick.exists(ACCOUNTS, "ann")).isFalse();
   }
 

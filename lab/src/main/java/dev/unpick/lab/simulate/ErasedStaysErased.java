@@ -163,6 +163,7 @@ final class ErasedStaysErased implements Checker {
 
   @Override
   public void wentBack(int group, long lastClock) {
+    laterWrites.wentBack(group, lastClock);
     erasures.forEach(
         (key, all) -> all.removeIf(it -> key.partition == group && it.clock() > lastClock));
   }

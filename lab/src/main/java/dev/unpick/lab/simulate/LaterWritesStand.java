@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An erasure takes exactly what came of earlier requests. A request is earlier if its partition's
- * log has it before the news of the order. So the check reads logs, and neither clocks nor eras.
+ * log has it before the news of the order. So the check reads logs. Only for a partition that was
+ * out of touch does it take the clock value in an era.
  */
 final class LaterWritesStand implements Checker {
   private static final List<Character> NEWS =
@@ -26,7 +27,10 @@ final class LaterWritesStand implements Checker {
   /**
    * The last order that a request's partition had heard of, before and after the request's batch.
    */
-  private record Heard(long before, long after) {}
+  private record Heard(long before, long after, boolean reusesKey) {}
+
+  /** By partition and key. */
+  private final Map<List<Object>, Position> lastErasures = new HashMap<>();
 
   private final IntFunction<Store> stores;
 
@@ -43,13 +47,17 @@ final class LaterWritesStand implements Checker {
   @Override
   public void committed(int partition, Batch batch) {
     long after = heardIn(stores.apply(partition));
-    var heard = new Heard(Math.min(after, lastHeard.getOrDefault(partition, 0L)), after);
+    long before = Math.min(after, lastHeard.getOrDefault(partition, 0L));
     lastHeard.put(partition, after);
     for (Batch.Append record : batch.records()) {
       Action action = HistoryCodec.ACTION.decode(record.bytes());
       actions.put(action.position(), action);
+      List<Object> key = List.of(partition, action.key());
       if (action.origin().cause() == null) {
-        requests.put(action.position(), heard);
+        requests.put(action.position(), new Heard(before, after, lastErasures.get(key) != null));
+      }
+      if (action.isErasure() && action.run().input().equals(Action.WHOLE_KEY)) {
+        lastErasures.put(key, action.position());
       }
     }
   }
@@ -61,6 +69,11 @@ final class LaterWritesStand implements Checker {
       last = Math.max(last, stamp == null ? 0 : Codec.NUMBER.decode(stamp));
     }
     return last;
+  }
+
+  @Override
+  public void wentBack(int group, long lastClock) {
+    lastErasures.values().removeIf(it -> it.partition() == group && it.clock() > lastClock);
   }
 
   /** Takes the calls that only replays have made, which may be the causes of others. */
@@ -93,11 +106,13 @@ final class LaterWritesStand implements Checker {
       boolean isLater = root.before >= stamps.getLast();
       if (action.position().isBefore(erasures.getLast())) {
         require(
-            !isLater || !action.position().isLive(),
+            !isLater || !root.reusesKey || !action.position().isLive(),
             () -> "An erasure has deleted what a later request wrote: " + action);
       } else if (isLater) {
         require(!action.erased(), () -> "A later request has lost its writes: " + action);
-      } else if (root.after < stamps.getLast()) {
+      } else if (root.after < stamps.getLast()
+          && action.rootEra().clock() < erasures.getLast().clock()
+          && action.rootEra().clock() < stamps.getLast()) {
         require(
             each.current().writes().isEmpty(),
             () -> "An earlier request has written after the erasure: " + each);

@@ -5,44 +5,43 @@ import dev.unpick.model.codec.Codec;
 
 /**
  * Where a request stands among the orders to erase. Every call, result and posting that the request
- * leads to has the same era, however late it runs. No clock is compared: an order's stamp is only
- * its name, and later orders have higher ones. See journal/erasure-eras.md.
+ * leads to has the same era, however late it runs. An order's stamp is only its name here, and
+ * later orders have higher ones. See journal/erasure-eras.md.
  *
- * @param value the stamp of the last order that the request's partition had heard of. Releases up
- *     to 0.7.0 recorded none, so what they began has the negated clock value of its earliest known
- *     action
+ * @param heard the stamp of the last order that the request's partition had heard of. It is 1 for
+ *     none, and 0 in what releases up to 0.7.0 began
+ * @param clock 0 if the partition was in touch with the coordinator. Otherwise it may have missed
+ *     orders, and only its clock value can keep the request from counting as earlier than those
+ * @param reusesKey whether the request's own key had been erased
  */
-public record Era(long value) {
+public record Era(long heard, long clock, boolean reusesKey) {
   public static final Codec<Era> CODEC =
-      new Codec<>((out, era) -> out.signed(era.value), in -> new Era(in.signed()));
+      new Codec<>(
+          (out, era) -> out.number(era.heard).number(era.clock).flag(era.reusesKey),
+          in -> new Era(in.number(), in.number(), in.flag()));
 
   /** What releases up to 0.7.0 stored has no era. */
-  public static final Era UNRECORDED = new Era(0);
+  public static final Era UNRECORDED = new Era(0, 0, false);
 
   /** Before every order. */
-  public static final Era FIRST = new Era(1);
+  public static final Era FIRST = new Era(1, 0, false);
 
   /** The era that begins with an order. A stamp of 0 stands for no order. */
   public static Era after(long stamp) {
-    return stamp == 0 ? FIRST : new Era(stamp);
+    return stamp == 0 ? FIRST : new Era(stamp, 0, false);
   }
 
   public boolean isRecorded() {
-    return value != 0;
+    return heard != 0 || clock != 0;
   }
 
   /** This era, or if none was recorded, a stand-in from the action that came first. */
   public Era orThatOf(Position cause) {
-    return isRecorded() ? this : new Era(-cause.clock());
+    return isRecorded() ? this : new Era(0, cause.clock(), false);
   }
 
   /** Whether the request came before an order, which deleted a key's rows at a position. */
   public boolean precedes(long stamp, Position erasure) {
-    return value > 0 ? value < stamp : -value < Math.min(stamp, erasure.clock());
-  }
-
-  /** Whether the request's partition had heard of more orders than those of another era. */
-  public boolean isAfter(Era other) {
-    return value > other.value;
+    return heard < stamp && clock < Math.min(stamp, erasure.clock());
   }
 }

@@ -1,6 +1,7 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.codec.Codec;
@@ -224,8 +225,19 @@ final class EntryCodec {
     }
     if (format > EIGHTH_FORMAT) {
       entry.transfers.lentBy(in.optional(i -> new ActionId(i.count(), i.position())));
+    } else if (entry.holdsAnothers() && !hasEverWanted(entry, entry.held)) {
+      // It may be another key's. The token has its giver's partition and clock value.
+      String[] token = EffectId.tokenOf(entry.key("", entry.heldOperation)).split("-", 3);
+      int giver = Integer.parseInt(token[0]);
+      entry.transfers.lentBy(
+          new ActionId(giver, Position.live(Long.parseLong(token[1], 16), giver)));
     }
     return entry;
+  }
+
+  private static boolean hasEverWanted(Entry entry, Run.@Nullable Effect effect) {
+    return entry.isRight()
+        || entry.listings.stream().anyMatch(it -> Objects.equals(it.right(), effect));
   }
 
   private void readEarlierDoubts(Decoder in, Entry entry, int format) {

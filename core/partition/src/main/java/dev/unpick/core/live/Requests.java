@@ -231,10 +231,6 @@ public final class Requests {
     Run run = action.run();
     growth.add(repeated ? run.answer().length() : 0);
     var id = new ActionId(parts.id(), action.position());
-    if (action.erased() && !run.isDone()) {
-      // A posting to an erased key changes nothing there either way, and no retry could succeed.
-      return new Reply.Done(id, "", null);
-    }
     boolean answers =
         task != null && task.program() instanceof Program.Handled<?> it && it.handler().answers();
     if (run.isDone() && run.answer().isEmpty() && !arrival.isQuery() && !answers) {

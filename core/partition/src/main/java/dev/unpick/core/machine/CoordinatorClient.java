@@ -243,6 +243,7 @@ final class CoordinatorClient {
       return;
     }
     gossip.directed(now);
+    parts.erased().directed(now);
     var _ = lastRestore.takeLaterOrders();
     storedCallees = directive.callees();
     furthestClock = directive.furthestClock();
@@ -336,6 +337,7 @@ final class CoordinatorClient {
   void hear(Frame.Unchanged directive, long now) {
     if (directive.last().equals(followed)) {
       gossip.directed(now);
+      parts.erased().directed(now);
     } else {
       parts.post().send(Catalog.COORDINATOR, new Frame.Missed());
     }

@@ -431,9 +431,6 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
 
   @Override
   public Era eraOf(Position action) {
-    if (parts.erased().era().equals(Era.FIRST)) {
-      return Era.FIRST; // No action here has a later era than its partition.
-    }
     Revised stored = parts.history().get(action);
     return stored == null ? Era.UNRECORDED.orThatOf(action) : stored.action().rootEra();
   }

@@ -26,6 +26,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -39,10 +40,18 @@ import org.jspecify.annotations.Nullable;
 public final class ErasedKeys {
   private static final int MARKS_PER_TICK = 1024;
 
+  /** Less than the silence after which an erasure no longer waits for a partition to hear of it. */
+  private static final long IN_TOUCH_MICROS = 550_000;
+
+  /** After a pause or a cut, what arrives first may have been sent before an order. */
+  private static final long STALE_NEWS_MICROS = 2_000_000;
+
   private final boolean isAttached;
 
   /** For work on a key at a clock value: the last whose expiry its traces wait for. */
   private final LongUnaryOperator tracesUntil;
+
+  private final BooleanSupplier mayHaveLostOrders;
 
   private final StateTable<String, ErasureMark> marks;
 
@@ -67,16 +76,23 @@ public final class ErasedKeys {
   /** Each replica watches it in its store. */
   private final Register<Long> purges;
 
+  private long directedAt;
+  private long inTouchFrom;
   private boolean hasQueue;
   private List<Long> clearing = List.of();
   private byte @Nullable [] clearingFrom;
 
   /** For reading a copy of a store. */
   public ErasedKeys(Staging staging, boolean isAttached) {
-    this(staging, isAttached, clock -> clock);
+    this(staging, isAttached, clock -> clock, () -> false);
   }
 
-  ErasedKeys(Staging staging, boolean isAttached, LongUnaryOperator tracesUntil) {
+  ErasedKeys(
+      Staging staging,
+      boolean isAttached,
+      LongUnaryOperator tracesUntil,
+      BooleanSupplier mayHaveLostOrders) {
+    this.mayHaveLostOrders = mayHaveLostOrders;
     this.tracesUntil = tracesUntil;
     this.isAttached = isAttached;
     marks =
@@ -239,17 +255,39 @@ public final class ErasedKeys {
     return hasQueue && queue.get(RowRef.partitionKey(rowKey)) != null;
   }
 
-  /** The era of a request that runs here now. */
+  /** The coordinator has spoken, and has no order for this partition that it lacks. */
+  public void directed(long now) {
+    if (directedAt != 0 && Math.abs(now - directedAt) > IN_TOUCH_MICROS) {
+      inTouchFrom = now + STALE_NEWS_MICROS;
+    }
+    directedAt = now;
+  }
+
+  /** The era of a request that runs here now. {@link #placed} completes it. */
   public Era era() {
-    return Era.after(Math.max(taken.get(), witnessed.get()));
+    return Era.after(heard());
+  }
+
+  private Era eraOf(Action request) {
+    long now = request.wallMicros();
+    boolean isInTouch = Math.abs(now - directedAt) <= IN_TOUCH_MICROS && now >= inTouchFrom;
+    return new Era(
+        heard(),
+        isInTouch ? 0 : request.position().clock(),
+        any() && marks.get(request.key()) != null);
+  }
+
+  private long heard() {
+    return Math.max(Era.FIRST.heard(), Math.max(taken.get(), witnessed.get()));
   }
 
   /**
    * Whether an action has to wait, since an order that came before its request may yet delete what
-   * it would write: one that has not arrived here, or whose turn has not come.
+   * it would write. An order that has not arrived here holds up only an erased key's new requests,
+   * unless this partition may have carried it out in a history that it has lost.
    */
   public boolean holdsUp(String key, Era era) {
-    if (era.isAfter(era())) {
+    if (era.heard() > heard() && (era.reusesKey() || mayHaveLostOrders.getAsBoolean())) {
       return true;
     }
     ErasureMark mark = isQueued(key) ? marks.get(RowRef.partitionKey(key)) : null;
@@ -321,7 +359,11 @@ public final class ErasedKeys {
    * its key lies between that and its request, it is returned as {@linkplain Action#erased erased}.
    */
   public Action placed(Action action) {
-    ErasureMark mark = any() && action.origin().cause() != null ? marks.get(action.key()) : null;
+    if (action.origin().cause() == null) {
+      // A database's transaction has run before its position here, so that proves nothing.
+      return isAttached ? action : action.in(eraOf(action));
+    }
+    ErasureMark mark = any() ? marks.get(action.key()) : null;
     if (mark == null || mark.served() == 0) {
       return action;
     }

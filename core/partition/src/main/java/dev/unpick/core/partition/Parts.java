@@ -67,6 +67,7 @@ public record Parts(
     var tail = new LogTail(staging);
     var post = new Outputs(id);
     var readers = new Readers(staging, clock);
+    var loss = new LastLoss(staging, clock.read());
     var executor = new Executor(catalog, service, settings);
     return new Parts(
         id,
@@ -93,7 +94,7 @@ public record Parts(
         new RuleCells(staging),
         new RevocationLog(staging),
         new Coverage(staging, clock),
-        new LastLoss(staging, clock.read()),
+        loss,
         new QuestionLists(staging, clock::read),
         new ErasedKeys(
             staging,
@@ -102,7 +103,8 @@ public record Parts(
             at ->
                 readers.tables(service.service().tables().size()).isEmpty()
                     ? at
-                    : Readers.keptUntil(at)),
+                    : Readers.keptUntil(at),
+            loss::awaitsBlocks),
         workers);
   }
 
