@@ -13,7 +13,7 @@ A request's calls, results and postings can run long after it: a partition is do
 | An action whose era is | Meets | And |
 |---|---|---|
 | Before the order | The erasure, still to come | Runs as usual, and is deleted with the rest |
-| Before the order | The erasure, done | Is recorded as erased. Its writes are dropped, also in every replay. Its calls go on, so others' totals come out right |
+| Before the order | The erasure, done | Is recorded as erased. It finds its key empty, and its writes are dropped, also in every replay. Its calls go on, so others' totals come out right |
 | After the order | A partition that has yet to delete the key | Waits |
 | After the order | A partition that has not heard of it | Waits if its request's own key had been erased, or that partition has just lost history |
 | After the order | The erasure, done | Is ordinary |
@@ -27,7 +27,7 @@ So one order erases a key once. The state is `erased` only when every running pa
 | The root request's position against the erasure's | It was the first plan. Positions in two partitions are ordered only where one has heard from the other, so a slow clock would still lose a new write. And if billing is down while she is erased and signs up again, both her requests are before its erasure |
 | Move every clock past the stamp | A request that a fast clock has dated ahead is still on the wrong side |
 | Do not run a late action | Its calls to other keys would be lost, such as to the day's takings |
-| Run it on an empty key | It would record reads that history does not have, which every replay and the oracle rely on. So a late handler sees her new rows, if it reads any |
+| Let it read what its key has now | It was built first, since recorded reads then match history. But late calls passed their guards on her new balance and were never debited, so 100 were paid out three times (N5408). It now finds its key empty, and records no reads there |
 | Store an era only where it differs from the partition's | It saves bytes, but a call that only a draft has would need a table of its own |
 
 ## What 0.7.0 began
@@ -49,9 +49,11 @@ Running the others could bring her back unseen, and erasing them loses an acknow
 
 `erased` does not wait for a silent partition that no order names, or every erasure would stay open while any service is down. The first design took that one to hear on its return, and held every call with a later era at a receiver that had not heard. A third check, by a model, broke both with the coordinator away: a returning partition's new calls lost their writes (N5401), and all keys' calls to another waited (N5403).
 
-Without word from the coordinator, nothing can order a request against an erasure that it has not heard of. So a partition that has had none for 550 ms, or has just had such a gap, adds its clock value to the era. The request is then earlier only if that clock says so too.
+Without word from the coordinator, nothing can order a request against an erasure that it has not heard of. So a partition that has had none for 2.5 s, or has just had such a gap, adds its clock value to the era, and `erased` waits that long for one that has just fallen silent. The request is then earlier only if that clock says so too.
 
 ## Left
+
+- A call that a repair adds to a later request can get a position before the erasure, which then deletes its writes (N5407).
 
 - Out of touch *and* with a wrong clock, a request within that error of an order can land on the wrong side.
 - If a key is erased only in a service that is down, a new call that runs there before the order arrives is deleted by it. The state is still `erasing` then.

@@ -47,7 +47,7 @@ record Code(
   private Execution execution(List<Reads> earlier) {
     deployed.beforeCode();
     return new Execution(
-        new View(world, subject.partition(), earlier),
+        new View(world, subject.partition(), earlier, subject.action().erased()),
         subject,
         byNumber,
         kind -> deployed.declares(subject, handler, kind));

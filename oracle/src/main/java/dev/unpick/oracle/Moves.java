@@ -144,7 +144,7 @@ final class Moves {
   }
 
   private static Run seenFrom(Action here, Run run) {
-    Reads reads = run.reads();
+    Reads reads = here.admit(run).reads();
     List<Reads.Remote> lookUps =
         reads.remotes().stream()
             .map(

@@ -13,9 +13,13 @@ import java.util.function.IntFunction;
 
 /**
  * What one execution in a partition finds: what the first of some earlier reads tells, and
- * otherwise the world as it is.
+ * otherwise the world as it is. An erased action finds no row of its own.
  */
-record View(World world, int partition, List<Reads> earlier) {
+record View(World world, int partition, List<Reads> earlier, boolean isErased) {
+  View(World world, int partition, List<Reads> earlier) {
+    this(world, partition, earlier, false);
+  }
+
   /** What a scan finds is a value of its own: cell -1 of the row at which it starts. */
   record Cell(int partition, RowRef row, boolean lookedUp, int number) {}
 
@@ -52,6 +56,9 @@ record View(World world, int partition, List<Reads> earlier) {
   }
 
   Cells row(RowRef row) {
+ if (isErased) {
+ return Cells.EMPTY;
+}
     Cells cells = world.rows(partition).get(row);
     for (Reads reads : earlier.reversed()) {
       for (Reads.Local read : reads.rows()) {
@@ -62,7 +69,10 @@ record View(World world, int partition, List<Reads> earlier) {
   }
 
   boolean atLeast(RowRef row, int cell, long floor) {
-    for (Reads reads : earlier) {
+ if (isErased) {
+ return floor <= 0;
+}
+ for (Reads reads : earlier) {
       Reads.Guard guard = reads.guardImplying(row, cell, floor);
       Value value = reads.cell(row, cell);
       if (guard != null) {
@@ -82,6 +92,9 @@ record View(World world, int partition, List<Reads> earlier) {
    */
   List<String> keys(
       int table, String from, String to, int most, Function<List<String>, String> end) {
+ if (isErased) {
+ return List.of();
+}
     return earlier.stream()
         .map(
             reads ->

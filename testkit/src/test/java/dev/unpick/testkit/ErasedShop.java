@@ -50,6 +50,10 @@ final class ErasedShop {
   /** Charges for the lot that its id names, if its amount is the price. */
   static final Endpoint<Order> BID = endpoint("shop", "bid");
 
+  /** Has billing pay its amount out, if the account has that much. */
+  static final Endpoint<Order> WITHDRAW = endpoint("shop", "withdraw");
+
+  private static final Endpoint<Order> PAY_OUT = endpoint("billing", "payOut");
   private static final Endpoint<Order> INVOICE = endpoint("billing", "invoice");
   private static final Endpoint<Order> INVOICED = endpoint("shop", "invoiced");
   private static final Endpoint<Order> COUNT = endpoint("billing", "count");
@@ -115,7 +119,8 @@ final class ErasedShop {
                     it.call("invoice", INVOICE, order);
                   }
                 }))
-        .handler(Handler.of(INVOICED, 1, (it, in) -> note(it, in.customer, in.id, "invoiced")))
+        .handler(Handler.of(WITHDRAW, 1, (it, in) -> it.call("payOut", PAY_OUT, in)))
+.handler(Handler.of(INVOICED, 1, (it, in) -> note(it, in.customer, in.id, "invoiced")))
         .handler(Handler.of(POST, 1, (it, in) -> it.effect("entry", ENTRY, in.id, priced(it, in))))
         .handler(Handler.of(PAY, 1, (it, in) -> it.effect("pay", CHARGE, in.id, priced(it, in))))
         .handler(
@@ -143,7 +148,13 @@ final class ErasedShop {
                   it.call("count", COUNT, new Order("total", "", "", in.amount));
                   it.call("invoiced", INVOICED, in);
                 }))
-        .handler(Handler.of(COUNT, 1, ErasedShop::owe))
+        .handler(Handler.of(PAY_OUT, 1, (it, in) -> {
+ if (it.row(ACCOUNTS, in.customer).atLeast(OWED, in.amount)) {
+ it.row(ACCOUNTS, in.customer).add(OWED, -in.amount);
+ it.effect("paid", STATEMENT, in.id, new Label("paid out"));
+ }
+}))
+.handler(Handler.of(COUNT, 1, ErasedShop::owe))
         .handler(
             Handler.of(
                 ENTER,

@@ -1,5 +1,7 @@
 package dev.unpick.testkit;
 
+import dev.unpick.testsupport.KnownBug;
+import static dev.unpick.testkit.ErasedShop.WITHDRAW;
 import static dev.unpick.testkit.ErasedShop.ACCOUNTS;
 import static dev.unpick.testkit.ErasedShop.BUY;
 import static dev.unpick.testkit.ErasedShop.EVERYWHERE;
@@ -139,7 +141,40 @@ class LateAfterErasureTest {
   }
 
   @Test
-  void aRepairsPostingsNeitherChangeHerNewAccountNorMailHer() {
+  void aLateCallCannotSpendHerNewBalance() {
+    unpick.settleAfterEachWrite(false);
+    Group caller = shop.partition("shop", "ann");
+    Group receiver = shop.partition("billing", "ann");
+    receiver.stop(0);
+    shop.call(WITHDRAW, "ann", "old", 100);
+    caller.stop(0);
+    unpick.cluster().network().dropAll();
+    receiver.start();
+    unpick.erase(List.of("billing"), "ann");
+    unpick.as("clerk").insert(ACCOUNTS, "ann", Map.of("owed", 100));
+
+    caller.start();
+    shop.pass(5);
+    assertThat(unpick.receivers().sent(STATEMENT)).isEmpty();
+    shop.call(WITHDRAW, "ann", "new", 100);
+    shop.pass(5);
+    assertThat(unpick.receivers().sent(STATEMENT)).hasSize(1);
+  }
+
+  @Test
+  void aCallThatARepairAddsToHerNewRequestStands_thoughItsReceiversClockIsAhead() {
+    shop.partition("billing", "ann").skew(Duration.ofSeconds(20));
+    unpick.as("bot").set(PRICE, "tea", 300L);
+    unpick.erase(EVERYWHERE, "ann");
+    shop.call(BUY, "ann", "new");
+
+    unpick.revoke("bot");
+    assertThat(unpick.get(OWED, "total")).isEqualTo(10);
+    // N5407
+    KnownBug.stillBreaks(() -> assertThat(unpick.exists(ACCOUNTS, "ann")).isTrue());
+  }
+
+  @Test void aRepairsPostingsNeitherChangeHerNewAccountNorMailHer() {
     unpick.as("bot").set(PRICE, "tea", 300L);
     shop.call(POST, "ann", "1");
     shop.call(POST, "bob", "2");

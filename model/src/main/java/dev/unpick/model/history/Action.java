@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  * @param run how it first ran; {@link Run#CANCELLED} for a call that exists only in a replay, and
  *     for one that a repair withdrew before it ran
  * @param era as it was recorded. Use {@link #rootEra}
- * @param erased its request came before its key's erasure, and it runs after that. It loses its
- *     writes
+ * @param erased its request came before its key's erasure, and it runs after that. It finds no row under its key, and loses its
+ * writes
  */
 public record Action(
     Position position,
@@ -69,7 +69,11 @@ public record Action(
 
   /** What counts of a run of this action. */
   public Run admit(Run made) {
-    return erased ? made.withWrites(List.of()) : made;
+    if (!erased) {
+      return made;
+    }
+    var lookUps = new Reads(List.of(), List.of(), List.of(), made.reads().remotes());
+    return made.withWrites(List.of()).withReads(made.input(), lookUps);
   }
 
   public boolean isErasure() {

@@ -94,7 +94,7 @@ final class Erasures {
 
   /**
    * What the running partitions have heard of, where that is not all. Their requests count as
-   * earlier than the other orders. One that is silent hears when it returns.
+   * earlier than the other orders. One that has long been silent knows that it may have missed some.
    */
   Map<Integer, Long> lagging() {
     var lagging = new TreeMap<Integer, Long>();
@@ -196,7 +196,7 @@ final class Erasures {
   /** Once a day it deletes the keys that are due. */
   void tidy(RepairStore repairs, Reports reports, long now) {
     horizon = repairs.coordinatorState().horizon;
-    isSilent = partition -> reports.isSilent(partition, now);
+    isSilent = partition -> reports.isSilent(partition, now - Lineage.IN_TOUCH_MICROS);
     endings.tick(now);
     Books old = books.get();
     if (blankingFrom == null) {

@@ -40,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class ErasedKeys {
   private static final int MARKS_PER_TICK = 1024;
 
-  /** Less than the silence after which an erasure no longer waits for a partition to hear of it. */
-  private static final long IN_TOUCH_MICROS = 550_000;
-
   /** After a pause or a cut, what arrives first may have been sent before an order. */
   private static final long STALE_NEWS_MICROS = 2_000_000;
 
@@ -257,7 +254,7 @@ public final class ErasedKeys {
 
   /** The coordinator has spoken, and has no order for this partition that it lacks. */
   public void directed(long now) {
-    if (directedAt != 0 && Math.abs(now - directedAt) > IN_TOUCH_MICROS) {
+    if (directedAt != 0 && Math.abs(now - directedAt) > Lineage.IN_TOUCH_MICROS) {
       inTouchFrom = now + STALE_NEWS_MICROS;
     }
     directedAt = now;
@@ -270,7 +267,7 @@ public final class ErasedKeys {
 
   private Era eraOf(Action request) {
     long now = request.wallMicros();
-    boolean isInTouch = Math.abs(now - directedAt) <= IN_TOUCH_MICROS && now >= inTouchFrom;
+    boolean isInTouch = Math.abs(now - directedAt) <= Lineage.IN_TOUCH_MICROS && now >= inTouchFrom;
     return new Era(
         heard(),
         isInTouch ? 0 : request.position().clock(),

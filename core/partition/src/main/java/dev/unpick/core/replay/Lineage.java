@@ -170,8 +170,7 @@ final class Lineage {
     if (position.equals(action.position())) {
       return run;
     }
-    Reads reads = run.reads();
-    List<Reads.Remote> remotes =
+    Reads reads = action.admit(run).reads(); List<Reads.Remote> remotes =
         reads.remotes().stream()
             .map(
                 read ->

@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * would then issue numbers again that a partition already has. See journal/going-back-in-time.md.
  */
 public final class Lineage {
+  /**
+   * A partition that has had a mandate this lately takes itself to know all erasures. So an erasure
+   * waits this much longer for a silent one. It is above the longest pause between directives.
+   */
+  public static final long IN_TOUCH_MICROS = 2_500_000;
+
   private Lineage() {}
 
   /**
