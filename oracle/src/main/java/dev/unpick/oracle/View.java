@@ -56,9 +56,9 @@ record View(World world, int partition, List<Reads> earlier, boolean isErased) {
   }
 
   Cells row(RowRef row) {
- if (isErased) {
- return Cells.EMPTY;
-}
+    if (isErased) {
+      return Cells.EMPTY;
+    }
     Cells cells = world.rows(partition).get(row);
     for (Reads reads : earlier.reversed()) {
       for (Reads.Local read : reads.rows()) {
@@ -69,10 +69,10 @@ record View(World world, int partition, List<Reads> earlier, boolean isErased) {
   }
 
   boolean atLeast(RowRef row, int cell, long floor) {
- if (isErased) {
- return floor <= 0;
-}
- for (Reads reads : earlier) {
+    if (isErased) {
+      return floor <= 0;
+    }
+    for (Reads reads : earlier) {
       Reads.Guard guard = reads.guardImplying(row, cell, floor);
       Value value = reads.cell(row, cell);
       if (guard != null) {
@@ -92,9 +92,9 @@ record View(World world, int partition, List<Reads> earlier, boolean isErased) {
    */
   List<String> keys(
       int table, String from, String to, int most, Function<List<String>, String> end) {
- if (isErased) {
- return List.of();
-}
+    if (isErased) {
+      return List.of();
+    }
     return earlier.stream()
         .map(
             reads ->

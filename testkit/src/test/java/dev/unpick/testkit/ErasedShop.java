@@ -120,7 +120,7 @@ final class ErasedShop {
                   }
                 }))
         .handler(Handler.of(WITHDRAW, 1, (it, in) -> it.call("payOut", PAY_OUT, in)))
-.handler(Handler.of(INVOICED, 1, (it, in) -> note(it, in.customer, in.id, "invoiced")))
+        .handler(Handler.of(INVOICED, 1, (it, in) -> note(it, in.customer, in.id, "invoiced")))
         .handler(Handler.of(POST, 1, (it, in) -> it.effect("entry", ENTRY, in.id, priced(it, in))))
         .handler(Handler.of(PAY, 1, (it, in) -> it.effect("pay", CHARGE, in.id, priced(it, in))))
         .handler(
@@ -148,13 +148,17 @@ final class ErasedShop {
                   it.call("count", COUNT, new Order("total", "", "", in.amount));
                   it.call("invoiced", INVOICED, in);
                 }))
-        .handler(Handler.of(PAY_OUT, 1, (it, in) -> {
- if (it.row(ACCOUNTS, in.customer).atLeast(OWED, in.amount)) {
- it.row(ACCOUNTS, in.customer).add(OWED, -in.amount);
- it.effect("paid", STATEMENT, in.id, new Label("paid out"));
- }
-}))
-.handler(Handler.of(COUNT, 1, ErasedShop::owe))
+        .handler(
+            Handler.of(
+                PAY_OUT,
+                1,
+                (it, in) -> {
+                  if (it.row(ACCOUNTS, in.customer).atLeast(OWED, in.amount)) {
+                    it.row(ACCOUNTS, in.customer).add(OWED, -in.amount);
+                    it.effect("paid", STATEMENT, in.id, new Label("paid out"));
+                  }
+                }))
+        .handler(Handler.of(COUNT, 1, ErasedShop::owe))
         .handler(
             Handler.of(
                 ENTER,

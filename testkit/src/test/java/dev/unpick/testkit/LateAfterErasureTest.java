@@ -1,7 +1,5 @@
 package dev.unpick.testkit;
 
-import dev.unpick.testsupport.KnownBug;
-import static dev.unpick.testkit.ErasedShop.WITHDRAW;
 import static dev.unpick.testkit.ErasedShop.ACCOUNTS;
 import static dev.unpick.testkit.ErasedShop.BUY;
 import static dev.unpick.testkit.ErasedShop.EVERYWHERE;
@@ -13,6 +11,7 @@ import static dev.unpick.testkit.ErasedShop.PRICE;
 import static dev.unpick.testkit.ErasedShop.SHIP;
 import static dev.unpick.testkit.ErasedShop.STATE;
 import static dev.unpick.testkit.ErasedShop.STATEMENT;
+import static dev.unpick.testkit.ErasedShop.WITHDRAW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.Json;
@@ -26,6 +25,7 @@ import dev.unpick.model.view.Erasure;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.testkit.ErasedShop.Order;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -174,7 +174,8 @@ class LateAfterErasureTest {
     KnownBug.stillBreaks(() -> assertThat(unpick.exists(ACCOUNTS, "ann")).isTrue());
   }
 
-  @Test void aRepairsPostingsNeitherChangeHerNewAccountNorMailHer() {
+  @Test
+  void aRepairsPostingsNeitherChangeHerNewAccountNorMailHer() {
     unpick.as("bot").set(PRICE, "tea", 300L);
     shop.call(POST, "ann", "1");
     shop.call(POST, "bob", "2");

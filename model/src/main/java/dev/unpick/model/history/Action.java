@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  * @param run how it first ran; {@link Run#CANCELLED} for a call that exists only in a replay, and
  *     for one that a repair withdrew before it ran
  * @param era as it was recorded. Use {@link #rootEra}
- * @param erased its request came before its key's erasure, and it runs after that. It finds no row under its key, and loses its
- * writes
+ * @param erased its request came before its key's erasure, and it runs after that. It finds no row
+ *     under its key, and loses its writes
  */
 public record Action(
     Position position,

@@ -94,7 +94,8 @@ final class Erasures {
 
   /**
    * What the running partitions have heard of, where that is not all. Their requests count as
-   * earlier than the other orders. One that has long been silent knows that it may have missed some.
+   * earlier than the other orders. One that has long been silent knows that it may have missed
+   * some.
    */
   Map<Integer, Long> lagging() {
     var lagging = new TreeMap<Integer, Long>();

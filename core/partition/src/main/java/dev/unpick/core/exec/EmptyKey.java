@@ -3,9 +3,9 @@ package dev.unpick.core.exec;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.history.Run;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.unpick.model.history.Run;
 
 /**
  * What an action sees that runs after its key's erasure, for a request from before: no row of its

@@ -74,7 +74,8 @@ public final class Executor {
    * @throws Suspended if the source did
    */
   public Run run(Action action, String input, Program program, Source source) {
-    return action.admit(execute(action, input, program, action.erased() ? new EmptyKey(source) : source));
+    return action.admit(
+        execute(action, input, program, action.erased() ? new EmptyKey(source) : source));
   }
 
   private Run execute(Action action, String input, Program program, Source source) {

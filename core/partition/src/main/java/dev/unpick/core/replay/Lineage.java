@@ -170,7 +170,8 @@ final class Lineage {
     if (position.equals(action.position())) {
       return run;
     }
-    Reads reads = action.admit(run).reads(); List<Reads.Remote> remotes =
+    Reads reads = action.admit(run).reads();
+    List<Reads.Remote> remotes =
         reads.remotes().stream()
             .map(
                 read ->
