@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * The rule for an erasure: no order is about it, and after a key's last one that has no row. A
- * replay may divide the deleting among further pieces as it likes, and the last must finish it.
+ * replay may divide the deleting among further pieces as it likes, and the last must finish it. No
+ * such piece deletes a row of another key.
  */
 final class Erasures {
   /** By erased key, every row that has been written under it. */
@@ -67,6 +68,9 @@ final class Erasures {
               ? written.getOrDefault(new Key(subject.partition(), action.key()), Set.of()).stream()
               : subject.recorded().current().writes().stream().map(Write::row);
       candidates.filter(row -> !now.get(row).equals(Cells.EMPTY)).forEach(rows::add);
+    }
+    if (!action.position().isLive()) {
+      rows.removeIf(row -> !RowRef.partitionKey(row.key()).equals(action.key()));
     }
     return Judgement.of(Run.erasing(first.input(), rows));
   }
