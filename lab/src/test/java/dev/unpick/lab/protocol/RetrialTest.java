@@ -18,6 +18,7 @@ import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.MemoryCluster;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +49,7 @@ final class RetrialTest {
   private final Actor ann = unpick.as("ann");
   private final Actor bot = unpick.as("bot");
   private @Nullable RepairView repair;
+  private String absent = "away";
 
   private static Catalog catalog() {
     var catalog = new Catalog();
@@ -65,6 +67,7 @@ final class RetrialTest {
             .handler(Handler.of(ORDER, 1, (it, in) -> it.call("pay", PAY, in)))
             .build(),
         1);
+    catalog.add(Service.named("idle").tables(Table.of("idle", "nothing")).build(), 1);
     return catalog;
   }
 
@@ -99,7 +102,7 @@ final class RetrialTest {
 
   /** A partition that is down keeps every key from switching. */
   private void draftWithoutPublishing() {
-    cluster.partitionOf("away", "p").stop(0);
+    cluster.partitionOf(absent, "p").stop(0);
     unpick.settleAfterEachWrite(false);
     repair = unpick.startRevoking("bot");
     cluster.timeline().runFor(Duration.ofMillis(200));
@@ -112,7 +115,7 @@ final class RetrialTest {
 
   /** Once the repair has ended, the same request is judged on the right values. */
   private void finish() {
-    cluster.partitionOf("away", "p").start();
+    cluster.partitionOf(absent, "p").start();
     unpick.finish(Objects.requireNonNull(repair));
   }
 
@@ -163,6 +166,33 @@ final class RetrialTest {
 
     finish();
     ann.call(BUY, purchase("cape", 0, 0));
+  }
+
+  /** The absent service has no handler, so it can change no draft. */
+  @Test
+  void aBagThatIsFullWithoutTheAgentsRowStaysFull() {
+    absent = "idle";
+    ann.call(BUY, purchase("sword", 0, 0));
+    bot.insert(ITEM, "p/axe", Map.of());
+    draftWithoutPublishing();
+
+    KnownBug.stillBreaks(() -> assertAnswer(Problem.REJECTED, purchase("cape", 0, 0)));
+
+    finish();
+    assertAnswer(Problem.REJECTED, purchase("cape", 0, 0));
+  }
+
+  @Test
+  void aRankThatIsTooLowWithoutTheAgentsEditIsRejectedAtOnce() {
+    absent = "idle";
+    bot.set(RANK, "p", 1L);
+    draftWithoutPublishing();
+
+    assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 0, 5));
+    KnownBug.stillBreaks(() -> assertAnswer(Problem.REJECTED, purchase("cape", 0, 6)));
+
+    finish();
+    assertAnswer(Problem.REJECTED, purchase("cape", 0, 6));
   }
 
   @Test
