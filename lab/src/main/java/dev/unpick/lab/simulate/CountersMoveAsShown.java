@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class CountersMoveAsShown implements Checker {
   private record Cell(RowRef row, int cell) {}
 
-  private record Committed(int partition, long clock) {}
+  /** A live action that came while a repair was applied. */
+  private record Committed(long repair, int partition, long clock) {}
 
   /** One counter in both histories. */
   private static final class Course {
@@ -58,14 +59,11 @@ final class CountersMoveAsShown implements Checker {
 
   @Override
   public void committed(int partition, Batch batch) {
-    if (!batch.records().isEmpty() && isAnyApplied()) {
-      batch.records().forEach(it -> amidRepairs.add(new Committed(partition, it.clock())));
+    for (Batch.Append record : batch.records()) {
+      repairs.all().stream()
+          .filter(it -> it.appliedAt != Repairs.NEVER && it.doneAt == Repairs.NEVER)
+          .forEach(it -> amidRepairs.add(new Committed(it.view.id(), partition, record.clock())));
     }
-  }
-
-  private boolean isAnyApplied() {
-    return repairs.all().stream()
-        .anyMatch(it -> it.appliedAt != Repairs.NEVER && it.doneAt == Repairs.NEVER);
   }
 
   @Override
@@ -107,7 +105,7 @@ final class CountersMoveAsShown implements Checker {
       Run without =
           !isRevised ? with : last == 0 ? action.action().run() : revisions.get(last - 1).run();
       Position position = action.action().position();
-      boolean isLate = amidRepairs.contains(new Committed(partition, position.clock()));
+      boolean isLate = amidRepairs.contains(new Committed(repair, partition, position.clock()));
       Stream.concat(with.writes().stream(), without.writes().stream())
           .map(Write::row)
           .distinct()

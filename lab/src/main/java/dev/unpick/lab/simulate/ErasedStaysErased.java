@@ -7,8 +7,6 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.ErasureCommand;
-import dev.unpick.model.api.Problem;
-import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
@@ -73,18 +71,6 @@ final class ErasedStaysErased implements Checker {
   }
 
   @Override
-  public void answered(Exchange exchange) {
-    if (exchange.reply() instanceof Reply.Refused refusal
-        && refusal.problem() == Problem.FORBIDDEN) {
-      String sent = exchange.command().toString();
-      require(
-          desk.hasNamedAnyIn(
-              cluster.catalog().ofPartition(exchange.partition()).name(), sent::contains),
-          () -> "Nobody has erased the key of " + exchange);
-    }
-  }
-
-  @Override
   public void committed(int partition, Batch batch) {
     laterWrites.committed(partition, batch);
     batch.records().forEach(it -> note(partition, HistoryCodec.ACTION.decode(it.bytes())));
@@ -120,6 +106,10 @@ final class ErasedStaysErased implements Checker {
     return erasures.containsKey(key) && erasures.get(key).higher(position) != null;
   }
 
+  private boolean isErased(ActionId id, Action action) {
+    return action.erased() || isErased(new Key(id.partition(), action.key()), id.position());
+  }
+
   /** Whether any history has erased an action's key since. */
   boolean wasErased(ActionId id) {
     Action action = actions.get(id);
@@ -140,7 +130,7 @@ final class ErasedStaysErased implements Checker {
         && action != null
         && !takesBackAnotherKeys(attempt, action)
         && attempt.target() instanceof Attempt.Outside
-        && (action.erased() || isErased(new Key(id.partition(), action.key()), id.position()))) {
+        && isErased(id, action)) {
       require(
           attempt.verb() != Attempt.Verb.VOID
               && attempt.amends().isEmpty()
@@ -155,10 +145,15 @@ final class ErasedStaysErased implements Checker {
 
   /** An action may have been handed that before it was erased. */
   private boolean takesBackAnotherKeys(Attempt attempt, Action action) {
-    return attempt.amends().stream()
-        .map(senders::get)
-        .map(actions::get)
-        .anyMatch(sender -> sender != null && !sender.key().equals(action.key()));
+    return !attempt.amends().isEmpty()
+        && attempt.amends().stream()
+            .map(senders::get)
+            .allMatch(sender -> sender != null && isOfAnotherStandingKey(sender, action));
+  }
+
+  private boolean isOfAnotherStandingKey(ActionId id, Action action) {
+    Action sender = actions.get(id);
+    return sender != null && !sender.key().equals(action.key()) && !isErased(id, sender);
   }
 
   @Override

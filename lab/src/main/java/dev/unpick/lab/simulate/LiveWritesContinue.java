@@ -57,7 +57,7 @@ final class LiveWritesContinue implements Checker {
           (repairs.anyIsLost() && write.caller().isAmong(everNamed::contains))
               || repairs.views().stream()
                   .anyMatch(view -> RevokedAgentsAreBlocked.names(view, write.caller()));
-      // ErasedStaysErased checks that its key was erased.
+      // OnlyNamedKeysAreErased checks the key, the loss and the day.
       case FORBIDDEN -> losses.any() && refusal.detail().contains("has been erased");
       case NOT_FOUND ->
           write instanceof Command.Invoke invoke

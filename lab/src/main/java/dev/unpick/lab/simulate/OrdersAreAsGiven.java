@@ -100,6 +100,11 @@ final class OrdersAreAsGiven implements Checker {
         require(
             shown.allow(order.reason(), repair.id(), verdict),
             () -> "Nobody was shown the values of " + verdict + repairs);
+        require(
+            words.decision != null
+                || !(verdict.edits() && verdict.answers())
+                || shown.mayHaveAsked(order.reason(), repair.id(), verdict.action()),
+            () -> "Nobody was asked the question that this answers: " + verdict + repairs);
         reached.computeIfAbsent(order.reason(), _ -> new HashSet<>()).add(verdict.action());
         orders.add(
             new GivenOrder(

@@ -8,6 +8,7 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,7 +26,10 @@ final class PrivacyDesk {
 
   private Predicate<ActionId> isErased = _ -> false;
   private final Map<Long, ErasureCommand.Erase> byStamp = new TreeMap<>();
-  private final List<ErasureCommand.Erase> sent = new ArrayList<>();
+
+  /** The true time at which each order was first sent. */
+  private final Map<ErasureCommand.Erase, Long> sent = new HashMap<>();
+
   private boolean hasForgotten;
   private int count;
   private int waiting;
@@ -66,7 +70,7 @@ final class PrivacyDesk {
   }
 
   private void send(ErasureCommand.Erase order) {
-    sent.add(order);
+    sent.putIfAbsent(order, cluster.timeline().now());
 
     cluster
         .coordinator()
@@ -91,9 +95,13 @@ final class PrivacyDesk {
     hasForgotten = true;
   }
 
-  boolean hasNamedAnyIn(String service, Predicate<String> key) {
-    return sent.stream()
-        .anyMatch(it -> it.places().contains(service) && it.keys().stream().anyMatch(key));
+  /** The true time of the first order that named a key, or {@link Repairs#NEVER}. */
+  long firstNamedAt(String service, String key) {
+    return sent.entrySet().stream()
+        .filter(it -> it.getKey().places().contains(service) && it.getKey().keys().contains(key))
+        .mapToLong(Map.Entry::getValue)
+        .min()
+        .orElse(Repairs.NEVER);
   }
 
   /** Those of the orders that name a key, oldest first. Empty if some may be unknown. */

@@ -125,6 +125,11 @@ final class Rollout implements Checker {
     return lostAt != NEVER;
   }
 
+  /** Whether a release has been lost at any time since a true time. */
+  boolean hasLackedAReleaseSince(long time) {
+    return lostAt != NEVER && time <= foundAt;
+  }
+
   boolean lacksARelease() {
     return lostAt != NEVER && foundAt == NEVER;
   }

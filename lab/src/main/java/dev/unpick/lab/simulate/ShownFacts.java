@@ -4,6 +4,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Value;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
@@ -69,6 +70,31 @@ final class ShownFacts {
       allowed = shows(each, saw, seen) || (allowed && !done.contains(each.repair()));
     }
     return allowed;
+  }
+
+  /**
+   * Whether history asked about an action's cited reads when an order was sent, as far as known.
+   */
+  boolean mayHaveAsked(String reason, long repair, ActionId id) {
+    Set<Long> done = doneBefore.get(reason);
+    if (done == null || lost) {
+      return true;
+    }
+    Revised action = Replicas.history(replicas.stores().get(id.partition() - 1)).get(id.position());
+    if (action == null) {
+      return true; // It has expired.
+    }
+    boolean asked = false;
+    for (Revision each :
+        action.revisions().stream().takeWhile(it -> it.repair() != repair).toList()) {
+      asked = asksAboutCitations(each) || (asked && !done.contains(each.repair()));
+    }
+    return asked;
+  }
+
+  private static boolean asksAboutCitations(Revision revision) {
+    Doubt doubt = revision.doubt();
+    return doubt != null && doubt.cause() == Doubt.Cause.CITED_READ_CHANGED;
   }
 
   /** One that is undone shows no values. */

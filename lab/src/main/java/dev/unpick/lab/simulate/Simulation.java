@@ -109,6 +109,7 @@ final class Simulation {
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
     privacy = new PrivacyDesk(new Dice(seed, "privacy"), cluster);
     var erased = new ErasedStaysErased(cluster, inspector, replicas, privacy, repairs);
+    var named = new OnlyNamedKeysAreErased(cluster, privacy);
     effects =
         new EffectsHappenOnce(
             application, cluster, replicas, repairs, rollout, losses, erased::wasErased);
@@ -138,6 +139,7 @@ final class Simulation {
             saved,
             numbers,
             erased,
+            named,
             new OnlyOrphansAreUndone(losses, replicas, repairs),
             new LossesAreTold(losses, replicas, repairs),
             new LostWorkIsNotSentAgain(cluster, losses),
@@ -152,6 +154,7 @@ final class Simulation {
                 saved,
                 numbers,
                 erased,
+                named,
                 new PublishedHistoryIsFinal(replicas, repairs),
                 new OnlyTheClosureChanges(replicas, repairs),
                 new RevokedAgentsAreBlocked(repairs, replicas),
@@ -162,7 +165,7 @@ final class Simulation {
                 new CausesSortFirst(),
                 new OnlyPublishedPatchesHold(replicas, repairs),
                 new RelapsesAreCounted(replicas, repairs),
-                new SumsAreExact(application, replicas, rollout),
+                new SumsAreExact(application, replicas, repairs, rollout),
                 new CountersMoveAsShown(application.catalog(), replicas, repairs),
                 new MoneyStartsFromTheLedger(application, replicas, repairs, losses),
                 rollout,

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * A repair's sums of money are those of its revisions, and keep to its limit. {@link
  * MoneyStartsFromTheLedger} checks the stored amounts from which its money starts.
  */
-record SumsAreExact(Application application, Replicas replicas, Rollout rollout)
+record SumsAreExact(Application application, Replicas replicas, Repairs repairs, Rollout rollout)
     implements Checker {
   /** It has no minor unit. */
   static final String CURRENCY = "JPY";
@@ -48,11 +48,13 @@ record SumsAreExact(Application application, Replicas replicas, Rollout rollout)
     }
     // A worth whose code is lost cannot be worked out. It must then be shown as that.
     boolean isUnknown =
-        rollout.hasEverLostARelease() && repair.money().containsKey(Amount.UNKNOWN.currency());
-    if (!application.changesKinds() && !isUnknown) {
+        rollout.hasLackedAReleaseSince(repairs.of(repair.id()).createdAt)
+            && repair.money().containsKey(Amount.UNKNOWN.currency());
+    if (!application.changesKinds()) {
       Sum moved = total(money);
       require(
-          moved.equals(total(repair.money().values())), () -> "It moved " + moved + ": " + repair);
+          isUnknown || moved.equals(total(repair.money().values())),
+          () -> "It moved " + moved + ": " + repair);
       Map<String, BigDecimal> limit = repair.moneyLimit();
       require(
           limit == null
