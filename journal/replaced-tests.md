@@ -637,22 +637,29 @@ The model that changed these wrote the entries, so another has yet to check them
 ## The second reading after 0.7.0
 
 A model that wrote none of them read every change to an existing test, check, planted fault and part of the oracle from 4ce618cff to 6fdbf367a, against the promises of 0.7.0.
-It ran nothing, so each gap is argued from the code, and each remedy is untried. Cases that were only added are left out.
+It ran nothing, so each gap was argued from the code. The remedies were tried afterwards. Cases that were only added are left out.
 
 ### Weaker than the promise
 
-| Change | Its reason | Verdict | What would make it as strict |
-|---|---|---|---|
-| The oracle drops the writes of any action that the record marks `erased` | A late call to an erased key loses its writes | **Weaker.** `verify` passes a wrong mark, which is a lost write. `LaterWritesStand` checks marks only for keys that an order names, and not after the coordinator has lost orders, nor in a run of over a day | The oracle and `ErasedStaysErased.note` demand that a marked action's key has been erased. The oracle also demands that its era is before that order |
-| The oracle's `Erasures` takes a replay's pieces from the record | A large key is erased in pieces | **Weaker.** The last piece must finish the key, which is right. But any piece that a replay made may delete another key's row | `judge` leaves out of such a piece every row of another key |
-| `SumsAreExact` accepts `XXX` once a release has been lost | A worth cannot be worked out without its code | **Weaker,** and more than its author says. It also skips the check of `--max`, and excuses repairs that began after the release was found again | Check the limit in any case. Excuse the sum only if `Rollout.presence` is not `LOADED` during that repair |
-| `CountersMoveAsShown`, in place of the counters of `SumsAreExact` | The old check made the engine's wrong sum | Rightly replaced, but **weaker** than it says. Its range grows with a live set during any repair, also one that ended before this one began | Remember which repairs were applied at each commit, and ask for this one |
-| `LiveWritesContinue` accepts a 403 after a loss, and `ErasedStaysErased` checks its key | A repeated request must not undo an erasure | **Weaker.** Any loss in any group at any time excuses it for good, where the changelog says a day. The key is sought in the command's text, so an erasure of `k1` excuses `k12` | Compare the request's own key. Demand a loss after the order, within a day |
-| `ErasedStaysErased.takesBackAnotherKeys` | An erased action must still refund the customer whose effect it took over | Right for that, but **weaker:** one such effect excuses the whole step, even if its own key is erased too | Every effect that the step takes back must be of another key that is not erased |
-| `standin.Accounts` nets no erased action's effects | They are no longer paired | **Weaker.** It asks whether the key is erased by now, so it also excuses a move that was reversed and sent again before the erasure | Enter by themselves only the stages after the erasure |
-| `OrdersAreAsGiven` and the oracle's `Orders` take the engine's word that an amendment is an answer | Only an answer vouches for what was read | Stricter than 0.7.0 about citations, but **no second opinion.** An engine that stored every amendment as an answer would pass both, and could no longer overrule an `undo`. Only `AmendedCitationsTest` is left to notice | `inOwnWords` demands that the action awaited `cited-read-changed`, in history or in that plan |
-| The oracle's `AmendedInput` asks the model's rule about an item that has changed in its place | Another item took the amendment | The old rule was the bug. But this is the engine's rule, so `verify` is **no second opinion,** and its page does not say so | Write the table of [N5003](bugs/N5003-an-amendment-passes-to-another-item.md) anew in the oracle |
-| `RetrialTest` and `FenceTest` expect `under-repair` where they expected `rejected`, and `aBagThatIsFull…` is gone | A draft may not be final | **Weaker** than 0.7.0's "If the right value rejects it too, it is rejected at once". The bug was real, and its new cases are right. But the absent service of the old `RetrialTest` had no handler and could change nothing, so those cases demanded the promise and no bug. The manual was narrowed | Keep `aBagThatIsFull…` and the purchase at rank 6 as expected failures, with a service that has no handler |
+It found ten. Five are mended, two are mended in part, one is kept as an expected failure, and two stay as they were.
+
+| Change | The gap | Now |
+|---|---|---|
+| The oracle's `Erasures` takes a replay's pieces from the record | Any piece that a replay made could delete another key's row | **Mended.** Such a row is left out of the piece. `ErasurePieceTest` forges one, and the old oracle counted no wrong cell |
+| `SumsAreExact` accepts `XXX` once a release has been lost | It also skipped the check of `--max`, and excused repairs that began after the release was found again | **Mended.** The limit is checked in any case. The sum is excused only if the release was absent during that repair |
+| `CountersMoveAsShown`, in place of the counters of `SumsAreExact` | Its range grew with a live set during any repair | **Mended.** Only a set during this repair counts |
+| `LiveWritesContinue` accepts a 403 after a loss | Any loss in any group excused it for good, and an erasure of `k1` excused `k12` | **Mended.** `OnlyNamedKeysAreErased` demands an order for the request's own key, a resume or restore of its partition since that order, and an erasure of the key within a day. It allows 2 s for clocks |
+| `ErasedStaysErased.takesBackAnotherKeys` | One effect of another key excused the whole step, even if that key was erased too | **Mended.** Every effect that the step takes back must be of another key that is not erased |
+| The oracle drops the writes of any action that the record marks `erased` | `verify` passes a wrong mark, which is a lost write | **In part.** In the simulator, `OnlyNamedKeysAreErased` demands in every run that an order has named the key. The oracle still takes the mark, as `verify`'s page now says. It should demand that the key was erased, and that the action's era is before that order |
+| `OrdersAreAsGiven` and the oracle's `Orders` take the engine's word that an amendment is an answer | An engine that stored every amendment as an answer passed both | **In part.** `OrdersAreAsGiven` demands that history had a doubt about the action's cited reads. It does not for an amendment that joins a plan, or after a loss. The oracle still takes the engine's word, as `verify`'s page now says |
+| `RetrialTest` and `FenceTest` expect `under-repair` where they expected `rejected` | Release 0.7.0 promised "If the right value rejects it too, it is rejected at once". The manual was narrowed | **The promise stays narrower.** The full bag and the purchase at rank 6 are back as expected failures, with an absent service that has no handler: see [the bug](bugs/a-sure-rejection-waits.md) |
+| `standin.Accounts` nets no erased action's effects | It asks whether the key is erased by now, so it also excuses a move that was reversed and sent again before the erasure | **Still weaker.** It should enter by themselves only the stages after the erasure. A stage is a repair's turn, and nothing yet places an erasure among those, or among the steps that leave later |
+| The oracle's `AmendedInput` asks the model's rule about an item that has changed in its place | That is the engine's rule, so `verify` is no second opinion | **Still weaker,** as `verify`'s page now says. The table of [N5003](bugs/N5003-an-amendment-passes-to-another-item.md) should be written anew in the oracle |
+
+The first try at the 403 demanded that the order came before the partition's log was cut, and failed 6 of 60 seeds. The check was wrong: a partition is halted for 4 s after that, and when it goes on it cannot know which orders its lost leader took. The loss now ends with its first message.
+
+Two faults were planted by hand. An engine that stores every amendment as an answer fails `OrdersAreAsGiven` in the first seed of `--overtaking` from 850000. One that forbids writes for an erasure that was not repeated fails `OnlyNamedKeysAreErased` in seed 810012 of `--erasures`.
+No fault was planted for the mark, the sums, the counters or `takesBackAnotherKeys`, so those are only known to pass.
 
 ### The rest
 
