@@ -10,6 +10,7 @@ import dev.unpick.attach.rules.RuleSet;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.lab.attach.Billing;
 import dev.unpick.lab.attach.ShopSql;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.view.DecisionFilter;
@@ -119,7 +120,11 @@ abstract class WithRules extends OnPostgres {
           shop.inspect()
               .decide(DecisionOrder.ofGroup("keep", "test", group.id()).asSeen(group.seen()));
     }
-    shop.settle();
+    // Each of these repairs waits for the adapter, and one settling serves only some.
+    for (RepairView repair : shop.unpick.repairs()) {
+      shop.settle();
+      assertThat(shop.unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
+    }
     shop.unpick.settle();
     assertThat(groups()).isEmpty();
     assertThat(shop.faults()).isEmpty();
