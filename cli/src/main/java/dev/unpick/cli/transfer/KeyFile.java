@@ -42,6 +42,10 @@ final class KeyFile {
     if (file == null) {
       return List.of();
     }
+    if (noHeader && column != null) {
+      throw new CommandFailure(
+          "--key names a column by its header, and --no-header takes the first. Give only one");
+    }
     var keys = new Keys(isPlain(file));
     // Plain text has its lines in common with JSON Lines.
     new RecordFile(file, keys.arePlain ? FileFormat.JSONL : formatOf(file), saved).read(keys);

@@ -75,6 +75,12 @@ class KeyFileTest {
   }
 
   @Test
+  void aColumnCannotBeNamedWithoutAHeader() {
+    assertThatThrownBy(() -> read("a.csv", "1,9\n", "--no-header", "--key=2"))
+        .hasMessageContaining("--key");
+  }
+
+  @Test
   void aRowThatOnlyLooksLikeAHeaderIsTakenOnTheUsersWord() throws IOException {
     assertThat(read("a.csv", ",id,country\n0,17,ID\n", "--key=id", "--one-header"))
         .containsExactly("17");
