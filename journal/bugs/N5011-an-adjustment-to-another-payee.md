@@ -7,7 +7,7 @@
 **Cause.** An effect was adjusted whenever its kind, reference and currency were right. Its payload may name the payee too.
 
 **Fix.** `Operations.haveOnePayee` asks the kind for the difference of each payload from itself. That has no amounts left, so what remains says where it goes. If the two differ, the effect is reversed in full and sent again.
-One changed number that changes the `worth` needs no such test. If the kind refuses a difference of nothing, only one changed number is adjusted.
+If the kind refuses a difference of nothing, only one changed number is adjusted.
 
 | Also considered | Why not |
 |---|---|

@@ -13,6 +13,7 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -73,6 +74,13 @@ final class AdjustmentsTest {
     TestCluster unpick = repaired(hasWorth, Map.of("price", 900));
 
     assertThat(unpick.get(paid, "tea")).isEqualTo(500);
+  }
+
+  @Test
+  void aWrongRateThatTheDifferenceOnlyPassesOnIsReversed() {
+    pay.worth(it -> new Money("EUR", it.cents * it.account));
+
+    assertThat(cents(repaired(false, Map.of("account", 8)))).containsExactly(500L, -500L, 500L);
   }
 
   private List<Long> cents(TestCluster unpick) {

@@ -121,7 +121,7 @@ final class Operations {
                 && declared.kind().difference().isPresent()
                 && kinds.resultOfHeld(entry) == null
                 && declared.kind().resultHandler().isEmpty()
-                && haveOnePayee(declared.release(), declared.kind(), entry, sent, right)));
+                && haveOnePayee(declared.release(), declared.kind(), sent, right)));
   }
 
   /**
@@ -129,19 +129,13 @@ final class Operations {
    * cannot reach two such places.
    */
   private <P extends Record> boolean haveOnePayee(
-      Catalog release, EffectKind<P> kind, Entry entry, Run.Effect sent, Run.Effect right) {
-    boolean differInOneNumber = Kinds.differences(sent, right) <= 1;
-    if (differInOneNumber
-        && !Objects.equals(
-            kinds.amountOf(entry.position(), sent), kinds.amountOf(entry.position(), right))) {
-      return true;
-    }
+      Catalog release, EffectKind<P> kind, Run.Effect sent, Run.Effect right) {
     try {
       return withoutAmounts(release, kind, sent).equals(withoutAmounts(release, kind, right));
     } catch (OutOfMemoryError e) {
       throw e;
     } catch (RuntimeException | Error _) {
-      return differInOneNumber; // The kind may refuse a difference of nothing.
+      return Kinds.differences(sent, right) <= 1; // The kind may refuse a difference of nothing.
     }
   }
 
