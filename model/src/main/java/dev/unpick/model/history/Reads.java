@@ -104,16 +104,19 @@ public record Reads(List<Local> rows, List<Guard> guards, List<Scan> scans, List
     if (all != null) {
       return all;
     }
+    List<String> wholePrefix = null;
     for (Scan scan : scans) {
       if (scan.table == table && scan.from.equals(from)) {
-        // Release 0.3.0 ended the scan of a prefix a little sooner.
-        boolean isWholePrefix = scan.to.equals(from + Character.MAX_VALUE);
-        if (isWholePrefix || end.apply(scan.keys).compareTo(scan.to) <= 0) {
+        if (end.apply(scan.keys).compareTo(scan.to) <= 0) {
           return scan.keys;
+        }
+        // Release 0.3.0 ended the scan of a prefix a little sooner.
+        if (scan.to.equals(from + Character.MAX_VALUE)) {
+          wholePrefix = scan.keys;
         }
       }
     }
-    return null;
+    return wholePrefix;
   }
 
   /** Where the handler looked a row up, or null if it did not. */
