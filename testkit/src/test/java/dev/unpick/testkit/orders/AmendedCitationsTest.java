@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.testkit.TestCluster;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,19 @@ final class AmendedCitationsTest {
     unpick.revoke("bot");
 
     unpick.apply(plan);
+
+    assertThat(depot.asked()).containsExactly("cited-read-changed");
+  }
+
+  @Test
+  void soDoesOneAfterAKeep() {
+    ActionId charge = spoiltCharge();
+    unpick.revoke("bot");
+    long seen = unpick.decisions().getFirst().doubt().seen();
+    unpick.decide(new Ruling.Verdict(charge, Ruling.Choice.KEEP, "", seen));
+    assertThat(depot.asked()).isEmpty();
+
+    unpick.amend(Depot.change(charge, "note", "second"));
 
     assertThat(depot.asked()).containsExactly("cited-read-changed");
   }

@@ -117,7 +117,8 @@ final class AmendmentCheck {
       throw new IllegalArgumentException("The amendment of " + id + " names nothing to change");
     }
     Doubt doubt = stored.standing().doubt();
-    boolean vouches = doubt != null && doubt.cause() == Doubt.Cause.CITED_READ_CHANGED;
+    boolean vouches =
+        doubt != null && !doubt.kept() && doubt.cause() == Doubt.Cause.CITED_READ_CHANGED;
     return (vouches ? Ruling.Verdict.replace(id, changes) : Ruling.Verdict.amend(id, changes))
         .having(replacements.snapshot(action, stored.standing(), Changes.apply(input, changes), 0));
   }
