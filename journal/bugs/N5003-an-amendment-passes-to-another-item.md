@@ -6,7 +6,7 @@
 
 **Cause.** [N265](N265-an-amended-line-moves.md) let a place hold whenever nothing seemed to have moved, whatever stood there now. The oracle did the same.
 
-**Fix.** Enough of the item must be left to know it by (`Places.isSameItem`). Otherwise the action awaits a decision.
+**Fix,** which [N5501](N5501-an-amendment-passes-to-another-numeric-id.md) has since made stricter. Enough of the item must be left to know it by (`Places.isSameItem`). Otherwise the action awaits a decision.
 
 | What a repair has changed in the item | It is the same item if |
 |---|---|

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.history.Changes;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an amendment makes of an input. */
@@ -46,11 +48,37 @@ final class AmendedInput {
         .anyMatch(place -> !is.get(place).equals(changes.get("was").get(place)));
   }
 
+  /** Whether an amended item has gone: no item agrees with it where the change is silent. */
+  private static boolean anyItemHasGone(JsonNode changes, JsonNode is) {
+    JsonNode was = changes.get("was");
+    for (int place = 0; place < was.size(); place++) {
+      JsonNode item = was.get(place);
+      JsonNode change = changes.get(Integer.toString(place));
+      if (change != null && is.valueStream().noneMatch(other -> agree(item, other, change))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean agree(JsonNode item, JsonNode other, JsonNode change) {
+    if (!item.isObject() || !other.isObject()) {
+      return !change.isMissingNode() || item.equals(other);
+    }
+    return Stream.concat(item.properties().stream(), other.properties().stream())
+        .map(Map.Entry::getKey)
+        .allMatch(name -> agree(item.path(name), other.path(name), change.path(name)));
+  }
+
   static JsonNode changed(JsonNode old, JsonNode changes) {
     if (!changes.isObject() || !old.isContainerNode() || (old.isArray() && changes.isEmpty())) {
       return changes;
     }
     if (old.isArray() && changes.has("was")) {
+      if (anyItemHasGone(changes, old)) {
+        // That is no list, so no handler takes it and a person is asked.
+        return ((ObjectNode) changes.deepCopy()).set("is", old);
+      }
       if (mayHaveMoved(changes.get("was"), old) || anyItemDiffers(changes, old)) {
         // Only the model's own rule says where an item is that has also changed.
         JsonNode moved = following(changes, old);

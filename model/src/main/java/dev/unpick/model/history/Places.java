@@ -19,7 +19,7 @@ final class Places {
   /**
    * Where the item of a place is now, or {@link #NONE} if that is not certain.
    *
-   * @param change what is to be merged into it. The members that this names may differ
+   * @param change what is to be merged into it. The numbers that this names may differ
    */
   static int find(ArrayNode was, int place, ArrayNode now, JsonNode change) {
     JsonNode item = was.get(place);
@@ -41,23 +41,15 @@ final class Places {
   private record Member(boolean isNamed, boolean isSame, boolean isText) {}
 
   /**
-   * Whether enough is left of an item to know it by. A text says what an item is. A number may be
-   * its amount or its id, so one that differs is let pass only if all else fits.
+   * Whether an item is as it was, but for numbers that the change replaces anyway, with something
+   * left to know it by. Any other member may be what says which item it is.
    */
   private static boolean isSameItem(JsonNode item, JsonNode other, JsonNode change) {
     var members = new ArrayList<Member>();
     compare(item, other, change, members);
-    List<Member> differing = members.stream().filter(it -> !it.isSame).toList();
-    boolean textsAreSame = differing.stream().noneMatch(Member::isText);
-    if (differing.isEmpty()) {
-      return true;
-    }
-    if (differing.stream().allMatch(Member::isNamed)) {
-      return members.stream().anyMatch(it -> !it.isNamed && (it.isText || textsAreSame));
-    }
-    return textsAreSame
-        && differing.stream().noneMatch(Member::isNamed)
-        && members.stream().anyMatch(Member::isText);
+    return members.stream().allMatch(Member::isSame)
+        || (members.stream().allMatch(it -> it.isSame || (it.isNamed && !it.isText))
+            && members.stream().anyMatch(it -> !it.isNamed));
   }
 
   private static void compare(JsonNode one, JsonNode other, JsonNode change, List<Member> members) {

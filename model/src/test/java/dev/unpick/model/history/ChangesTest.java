@@ -50,8 +50,10 @@ final class ChangesTest {
           price      | {'price':9}                          | {'price':3}                        | false
           of.price   | {'of':{'sku':'a','price':9},'n':1}   | {'of':{'sku':'b','price':3},'n':1} | false
           price      | {'id':7,'price':9}                   | {'id':7,'price':3}                 | true
-          count      | {'sku':'tea','price':9,'count':1}    | {'sku':'tea','price':3,'count':1}  | true
-          note       | {'sku':'tea','note':'x'}             | {'sku':'tea','note':'y'}           | true
+          count      | {'sku':'tea','price':9,'count':1}    | {'sku':'tea','price':3,'count':1}  | false
+          off        | {'id':7,'off':1,'unit':'EUR'}        | {'id':4,'off':1,'unit':'EUR'}      | false
+          to         | {'to':'bob','sum':5,'unit':'EUR'}    | {'to':'ann','sum':5,'unit':'EUR'}  | false
+          note       | {'sku':'tea','note':'x'}             | {'sku':'tea','note':'y'}           | false
           parts.0    | {'parts':[5,6]}                      | {'parts':[5,7]}                    | true
           parts.1    | {'parts':[5,6]}                      | {'parts':[5,7]}                    | false
           """)
