@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.TypeFactory;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -49,13 +50,24 @@ final class SetOrder extends SimpleModule {
     if (raw.isEnum() || raw.isArray()) {
       return true;
     }
-    if (raw.getName().startsWith("java.") || type.isTypeOrSubTypeOf(JsonNode.class)) {
+    if (type.isTypeOrSubTypeOf(JsonNode.class)) {
       return false;
+    }
+    if (raw.getName().startsWith("java.")) {
+      // The JDK's fields say nothing of its hashes, and its abstract types are decoded as values.
+      return (type.isConcrete()
+              && Arrays.stream(raw.getMethods()).anyMatch(SetOrder::isIdentityHash))
+          || type.getBindings().getTypeParameters().stream()
+              .anyMatch(part -> mayHashByIdentity(part, types, met));
     }
     return Arrays.stream(raw.getDeclaredMethods()).noneMatch(it -> it.getName().equals("hashCode"))
         || Arrays.stream(raw.getDeclaredFields())
             .filter(field -> !Modifier.isStatic(field.getModifiers()))
             .map(field -> types.resolveMemberType(field.getGenericType(), type.getBindings()))
             .anyMatch(member -> mayHashByIdentity(member, types, met));
+  }
+
+  private static boolean isIdentityHash(Method method) {
+    return method.getName().equals("hashCode") && method.getDeclaringClass() == Object.class;
   }
 }

@@ -2,7 +2,9 @@ package dev.unpick.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.LocalDate;
 import java.time.Month;
+import java.util.Currency;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +24,10 @@ final class SetOrderTest {
 
   record Words(Set<String> items) {}
 
+  record Currencies(Set<Currency> items) {}
+
+  record Days(Set<LocalDate> items) {}
+
   record Tags(Set<Tag> items) {}
 
   private record Listed(List<?> items) {}
@@ -34,6 +40,14 @@ final class SetOrderTest {
 
     assertThat(List.copyOf(sent(MONTHS, Months.class).items())).isEqualTo(MONTHS);
     assertThat(List.copyOf(sent(dues, Dues.class).items())).isEqualTo(dues);
+  }
+
+  @Test
+  void soDoThoseOfTheJdkThatHaveNoHashOfTheirOwn() {
+    List<Currency> all = List.copyOf(Currency.getAvailableCurrencies()).reversed();
+
+    assertThat(List.copyOf(sent(all, Currencies.class).items())).isEqualTo(all);
+    assertThat(sent(List.of(), Days.class).items()).isExactlyInstanceOf(HashSet.class);
   }
 
   @Test
