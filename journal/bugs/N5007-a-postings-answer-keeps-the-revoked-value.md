@@ -7,7 +7,7 @@
 **Cause.** A result's action has the answer as its input, and cites nothing. A posting's new answer reached only those who had cited it.
 
 **Fix.** The posting awaits an `answer-changed` decision if a member differs that a result handler of its sender takes (`TakenAnswers`). Its replay counts meanwhile. The question shows in the plan, and covers postings of earlier releases.
-A person amends the result's action, and keeps the posting. After that the first answer is asked about too, if it comes back.
+A person amends the result's action, and keeps the posting. Each later change of the answer is asked about too ([N5503](N5503-an-old-keep-covers-a-postings-answer.md), [N5506](N5506-a-question-vanishes-after-its-advice-was-taken.md)).
 
 | Also considered, and not built | Why not |
 |---|---|

@@ -11,6 +11,7 @@ import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -23,17 +24,23 @@ record PostingAnswers(Deployed deployed, Subject subject, Orders.Standing orders
     }
     Predicate<Run> isSame =
         run -> members.stream().allMatch(it -> member(run, it).equals(member(right.run(), it)));
-    boolean wasSeenTo = false;
-    boolean kept = false;
+    // The sender may have been given any answer that a person was asked about.
+    boolean mayHaveAnother = !isSame.test(subject.action().run());
+    var questions = new HashSet<Long>();
+    var outdated = new HashSet<Long>();
     for (Revision shown : subject.recorded().revisions()) {
       Doubt doubt = shown.doubt();
       if (doubt != null && doubt.cause() == Cause.ANSWER_CHANGED) {
-        wasSeenTo |= doubt.kept();
-        kept |= orders.keeps(doubt.seen()) && isSame.test(shown.run());
+        questions.add(doubt.seen());
+        if (!isSame.test(shown.run())) {
+          mayHaveAnother = true;
+          outdated.addAll(questions);
+        }
       }
     }
-    return wasSeenTo || !isSame.test(subject.action().run())
-        ? right.asking(Cause.ANSWER_CHANGED, kept)
+    questions.removeAll(outdated);
+    return mayHaveAnother
+        ? right.asking(Cause.ANSWER_CHANGED, questions.stream().anyMatch(orders::keeps))
         : right;
   }
 

@@ -18,6 +18,7 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,10 @@ final class PostingAnswerTest {
   private final Endpoint<Entry> sell = new Endpoint<>("shop", "sell", Entry.class, "key");
   private final Endpoint<Entry> post = new Endpoint<>("ledger", "post", Entry.class, "key");
   private final Endpoint<Booked> booked = new Endpoint<>("shop", "booked", Booked.class, "key");
-  private final EffectKind<Entry> posting = EffectKind.into(post, "posting").onResult(booked);
+  private final EffectKind<Entry> posting =
+      EffectKind.into(post, "posting")
+          .reversedBy(it -> new Entry(it.key, -it.amount))
+          .onResult(booked);
   private final TestCluster unpick =
       TestCluster.of(
           Service.named("shop")
@@ -85,24 +89,67 @@ final class PostingAnswerTest {
   }
 
   @Test
-  void theFirstAnswerEndsAnOpenQuestion_andIsAskedAboutOnceAnotherWasSeenTo() {
+  void theFirstAnswerIsAskedAboutToo_sinceTheSenderMayHaveBeenGivenTheSecond() {
     sellAfterSpoiling(times);
     unpick.revoke("bot");
-    unpick.reinstate("bot");
-    assertThat(asked()).isEmpty();
-    unpick.revoke("bot");
-    keep();
+    unpick.amend(Amendment.replace(result(), Json.MAPPER.valueToTree(Map.of("converted", 200))));
 
     unpick.reinstate("bot");
 
     assertThat(asked()).hasSize(1);
+    keep();
+    assertThat(asked()).isEmpty();
   }
 
-  private void sellAfterSpoiling(Field<Long> field) {
+  @Test
+  void aKeepLapsesOnceAnotherAnswerHasBeenAskedAbout() {
+    sellAfterSpoiling(times);
+    unpick.revoke("bot");
+    keep();
+    unpick.reinstate("bot");
+    keep();
+
+    unpick.revoke("bot");
+
+    assertThat(asked()).hasSize(1);
+    keep();
+    assertThat(asked()).isEmpty();
+  }
+
+  @Test
+  void butOutlastsAReplayThatGivesTheSameAnswer() {
+    unpick.as("clerk").insert(rates, "usd", Map.of("times", 2, "fee", 1));
+    unpick.as("bot").set(times, "usd", 90L);
+    unpick.as("other").set(fee, "usd", 90L);
+    unpick.as("clerk").call(sell, new Entry("ann", 100));
+    unpick.revoke("bot");
+    keep();
+
+    unpick.revoke("other");
+
+    assertThat(asked()).isEmpty();
+  }
+
+  @Test
+  void aPostingThatWasReversedIsNotAskedAbout_norIsItsReversal() {
+    ActionId sale = sellAfterSpoiling(times);
+    unpick.amend(Amendment.replace(sale, Json.MAPPER.valueToTree(Map.of("amount", 50))));
+    assertThat(unpick.get(due, "ann")).isEqualTo(4500);
+
+    unpick.revoke("bot");
+
+    List<String> advice = unpick.decisions().stream().map(it -> it.doubt().detail()).toList();
+    assertThat(advice)
+        .anyMatch(it -> it.contains(":100}, and first answered {\"converted\":4500}"));
+    KnownBug.stillBreaks(() -> assertThat(advice).hasSize(1));
+  }
+
+  private ActionId sellAfterSpoiling(Field<Long> field) {
     unpick.as("clerk").insert(rates, "usd", Map.of("times", 2, "fee", 1));
     unpick.as("bot").set(field, "usd", 90L);
-    unpick.as("clerk").call(sell, new Entry("ann", 100));
+    ActionId sale = unpick.as("clerk").call(sell, new Entry("ann", 100)).action();
     assertThat(unpick.get(due, "ann")).isNotNull();
+    return sale;
   }
 
   private ActionId result() {

@@ -32,25 +32,33 @@ final class TakenAnswers {
         || !run.isDone()) {
       return null;
     }
-    // Whoever has seen to another answer may have given the result's action that one.
-    boolean wasSeenTo =
-        replayContext.stored.revisions().stream()
-            .map(Revision::doubt)
-            .anyMatch(it -> it != null && it.cause() == Doubt.Cause.ANSWER_CHANGED && it.kept());
-    if (!wasSeenTo && run.answer().equals(action.run().answer())) {
+    // Whoever was asked about another answer may have given the result's action that one.
+    Doubt lastAsked = null;
+    Run lastShown = action.run();
+    for (Revision revision : replayContext.stored.revisions()) {
+      Doubt doubt = revision.doubt();
+      if (doubt != null && doubt.cause() == Doubt.Cause.ANSWER_CHANGED) {
+        lastAsked = doubt;
+        lastShown = revision.run();
+      }
+    }
+    if (lastAsked == null && run.answer().equals(lastShown.answer())) {
       return null;
     }
     ActionId sender = request.sender();
     List<Endpoint<?>> takers = takers(replayContext.setting, action, sender);
     String right = taken(run, takers);
-    if (takers.isEmpty() || (!wasSeenTo && right.equals(taken(action.run(), takers)))) {
+    boolean isAsShown = right.equals(taken(lastShown, takers));
+    if (takers.isEmpty() || (lastAsked == null && isAsShown)) {
       return null;
     }
     String detail =
-        ("It now answers %.500s. If %s took its answer for %s, amend that action to have this one."
-                + " Then keep it")
-            .formatted(right, takers.getFirst(), sender);
-    long seen = Hashes.of(action.position().hash(), right);
+        ("It now answers %.500s, and first answered %.500s. If %s took this posting's answer for"
+                + " %s, amend that action to have the new one. Then keep it")
+            .formatted(right, taken(action.run(), takers), takers.getFirst(), sender);
+    // Each change of the answer is a new question, which no earlier keep covers.
+    long before = lastAsked == null ? action.position().hash() : lastAsked.seen();
+    long seen = isAsShown ? before : Hashes.of(before, right);
     return new Doubt(Doubt.Cause.ANSWER_CHANGED, "", detail, seen, replayContext.ruled.keeps(seen));
   }
 
