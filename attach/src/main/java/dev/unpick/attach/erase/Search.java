@@ -41,6 +41,12 @@ final class Search {
   /** The stays that cover the place which has been reached. */
   private final Map<RowName, Stay> open = new HashMap<>();
 
+  /** The keys of the open stays that no undo has written. Even an undone insert begins those. */
+  private final Set<RowName> unbroken = new HashSet<>();
+
+  /** The places at which work that is now undone gave an erased row a key. */
+  private final Set<Spot> undoneArrivals = new HashSet<>();
+
   /** The keys under which an undo has since put a row. */
   private final Set<RowName> restored = new HashSet<>();
 
@@ -81,7 +87,7 @@ final class Search {
     }
     open.forEach((key, stay) -> found.add(key, Spot.FIRST, stay.end));
     return lastUndo != 0 || !cancelled.isEmpty()
-        ? new UndoneWork(sought, found, cancelled, lastUndo).follow(journal, last)
+        ? new UndoneWork(sought, found, undoneArrivals, cancelled, lastUndo).follow(journal, last)
         : found;
   }
 
@@ -151,6 +157,9 @@ final class Search {
     commit.seen().forEach(this::takeIfLeftBehind);
     for (int index = edits.size() - 1; index >= 0; index--) {
       Edit edit = edits.get(index);
+      if (commit.isUndo()) {
+        unbroken.remove(edit.row());
+      }
       if (edit.after() == null) {
         takeDelete(commit, index, stands);
         continue;
@@ -159,7 +168,13 @@ final class Search {
       if (commit.isUndo() && sought.covers(edit.layout())) {
         restored.add(edit.row());
       }
-      boolean isErased = stands && edit.before() == null && close(edit, Spot.after(commit, index));
+      boolean isErased =
+          edit.before() == null
+              && (stands || unbroken.contains(edit.row()))
+              && close(edit, Spot.after(commit, index));
+      if (isErased && !stands) {
+        undoneArrivals.add(Spot.after(commit, index));
+      }
       if (formerKeys[index] != 0) {
         moves.put(formerKeys[index], isErased);
       }
@@ -191,6 +206,10 @@ final class Search {
       Stay later = open.get(edit.row());
       Spot end = later != null ? later.end : Spot.before(commit, index);
       open.put(edit.row(), new Stay(end, refer(edit, end)));
+      // A row whose delete is undone may be alive under a former key.
+      if (later == null && (stands || wentOnErased != null)) {
+        unbroken.add(edit.row());
+      }
     }
   }
 
@@ -200,6 +219,7 @@ final class Search {
     if (stay != null) {
       found.add(edit.row(), start, stay.end);
       begun.add(stay);
+      unbroken.remove(edit.row());
     }
     return stay != null;
   }

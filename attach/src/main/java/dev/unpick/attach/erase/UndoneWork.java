@@ -28,6 +28,9 @@ final class UndoneWork {
   /** Where the erased rows are if only the work that stands is counted. */
   private final Spans standing;
 
+  /** The undone inserts that are known to be of erased rows. */
+  private final Set<Spot> arrivals;
+
   private final Set<Long> cancelled;
   private final long lastUndo;
   private final Spans found = new Spans();
@@ -44,7 +47,9 @@ final class UndoneWork {
   private @Nullable Edit previous;
 
   /** What is sought must be as at the journal's start. */
-  UndoneWork(Sought sought, Spans standing, Set<Long> cancelled, long lastUndo) {
+  UndoneWork(
+      Sought sought, Spans standing, Set<Spot> arrivals, Set<Long> cancelled, long lastUndo) {
+    this.arrivals = arrivals;
     this.lastUndo = lastUndo;
     this.sought = sought;
     this.standing = standing;
@@ -121,6 +126,7 @@ final class UndoneWork {
     }
     return held.containsKey(key)
         || keysLeft.contains(formerKey)
+        || arrivals.contains(Spot.after(commit, index))
         || (stands ? asItStands : formerKey == 0 && sought.has(edit.layout(), edit.after()));
   }
 }

@@ -269,6 +269,28 @@ final class ErasureReachTest extends OnPostgres {
     assertThat(shop.rows("accounts")).containsExactly("(ann,other,0)", "(cy,\"other too\",0)");
   }
 
+  @ParameterizedTest
+  @CsvSource({"people:name, secret", "people, 3"})
+  void aRowThatHadHerKeyBeforeHerUndoneInsertIsReinstated(String place, String key)
+      throws Exception {
+    attach(
+        "create table people (id int primary key, name text); insert into people values (1,"
+            + " 'bob')");
+    shop.as("bot", "update people set id = 4");
+    shop.as("bot", "insert into people values (1, 'secret')");
+    shop.as("clerk", "update people set id = 3 where id = 1");
+    shop.revoke("bot");
+    erase(key, place);
+    shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+    assertThat(shop.rows("people")).containsExactly("(4,bob)");
+
+    var sql = shop.own();
+    var left = new ArrayList<Edit>();
+    new Journal(sql, new Layouts(sql)).scan(0, Long.MAX_VALUE, null, it -> left.addAll(it.edits()));
+    assertThat(left.stream().map(Edit::row).distinct()).as("only his two keys").hasSize(2);
+    assertThat(left).as("his move, and his leaving 4 and coming back").hasSize(4);
+  }
+
   @Test
   void sheIsFollowedThroughAnUndoAndItsReinstatement() throws Exception {
     attach(ACCOUNTS);
