@@ -18,7 +18,6 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Refusal;
-import dev.unpick.model.attach.Synced;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Era;
@@ -179,7 +178,7 @@ public final class Runner {
           Problem.UNAVAILABLE, "Its handler is being checked for a cache. Try again");
     }
     Position cause = task.origin.cause();
-    Era era = cause == null ? eraOfRequests() : task.era.orThatOf(cause);
+    Era era = cause == null ? parts.erased().era() : task.era.orThatOf(cause);
     if (parts.erased().holdsUp(task.key, era) && !(task.program instanceof Program.Erase)) {
       return new Refused(Problem.UNAVAILABLE, "Its key is being erased. Try again");
     }
@@ -287,15 +286,6 @@ public final class Runner {
       }
     }
     return new Committed(action);
-  }
-
-  /**
-   * An attached database's transactions are reported late. Those that come while an order waits for
-   * that database were committed before it erased anything.
-   */
-  private Era eraOfRequests() {
-    Synced.Erasing due = parts.erased().erasing();
-    return due == null ? parts.erased().era() : Era.after(due.part().stamp() - 1);
   }
 
   /** A posting may run a version that has left the jar. */
