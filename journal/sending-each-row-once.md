@@ -17,7 +17,7 @@ That removed the feeder's way of going on after a restore, and both comparisons 
 
 The last confirmed number is stored too, after each report. It shows a partition that has gone back without knowing, such as one restored to before its service was added.
 
-An undo may still be in the inbox when the reader changes, so undos have a range of their own, which ends after one more pack. A bill in the inbox cannot have been read, and is charged unasked.
+An undo may still be in the inbox when the reader changes, so undos have a range of their own, which ends after one more pack. A bill in the inbox is charged unasked, unless the inbox has an entry from before the server's start, which a restore may have brought back (N5702).
 
 **The upgrade** takes the owner for the reader. Calling the reader unknown was the first idea, and would have raised decisions at nearly every upgrade under load, since the old adapter stops between a pack and its report. That still happens to a partition that has ever lost history, where nothing proves who read last.
 

@@ -16,18 +16,32 @@ import java.util.function.Function;
 /**
  * One adapter's reading of the journal, for one history of one cluster. The database keeps who read
  * last. Nothing is reported before it is packed, so when the reader changes, all that the journal
- * has by then may have been sent, and nothing after it has been.
+ * has by then may have been sent. So may the inbox, if the database may have gone back.
  */
 public final class Reading {
+  /**
+   * The last number that readers before {@code next} may have read, or the largest number if that
+   * includes the inbox. Only an entry that this run of the server wrote proves that it is unread:
+   * an older one may have come back with a restore or a failover.
+   */
+  private static final String MAY_HAVE_BEEN_READ =
+      """
+      case when (reading.claim is not null or next.history <> 0)
+          and exists (select from unpick.waiting where boot is distinct from pg_postmaster_start_time())
+        then %s else (select coalesce(max(last), 0) from unpick.journal) end
+      """
+          .formatted(Long.MAX_VALUE);
+
   /** Says how {@code unpick.reading} changes when another reader comes. */
   private static final String HAND_OVER =
       """
       update unpick.reading set claim = next.claim, history = next.history, recorded = next.recorded,
-        shared_through = (select coalesce(max(last), 0) from unpick.journal), undone_through = null,
+        shared_through = %s, undone_through = null,
         undone_after = case when undone_through <= next.recorded then next.reached else least(undone_after, next.reached) end
       from (values (?::bigint, ?::bigint, ?::bigint, ?::bigint)) next (claim, history, recorded, reached)
       where (reading.claim, reading.history) is distinct from (next.claim, next.history) or reading.recorded > next.recorded
-      """;
+      """
+          .formatted(MAY_HAVE_BEEN_READ);
 
   private final Sql sql;
   private final long journal;
@@ -54,7 +68,11 @@ public final class Reading {
     sql.run(HAND_OVER, start.claim(), start.history(), recorded, reached);
     if (sql.number("select count(*) from unpick.reading where undone_through is null") > 0) {
       // The earlier reader's last undos may still be in the inbox.
-      sql.run("update unpick.reading set undone_through = ?", packer.pack());
+      long packed = packer.pack();
+      sql.run(
+          "update unpick.reading set undone_through = ?, shared_through = least(shared_through, ?)",
+          packed,
+          packed);
     }
     sharedThrough = sharedThrough(sql);
     undoneAfter = sql.number("select undone_after from unpick.reading");
@@ -94,7 +112,12 @@ public final class Reading {
             cluster.claim(),
             cluster.history(),
             cluster.numberIn(journal));
-    return same > 0 ? sharedThrough(sql) : Journal.last(sql);
+    return same > 0
+        ? sharedThrough(sql)
+        : sql.number(
+            "select %s from unpick.reading, (values (?::bigint)) next (history)"
+                .formatted(MAY_HAVE_BEEN_READ),
+            cluster.history());
   }
 
   /**

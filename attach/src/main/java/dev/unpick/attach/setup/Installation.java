@@ -202,6 +202,7 @@ public record Installation(
             sql, "\nupdate unpick.installation set pools = %L, excluded = %L;\n\n", pools, excluded)
         + resource("configure.sql").replace("${RULES}", rules)
         + withParts(resource("follow.sql"))
+        + resource("owner.sql")
         + EventTriggers.after(sql);
   }
 

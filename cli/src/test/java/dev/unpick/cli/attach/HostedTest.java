@@ -64,6 +64,24 @@ class HostedTest extends OnPostgres {
   }
 
   @Test
+  void andItsNewFunctions_soTheOwnerCanInstallAgain() throws Exception {
+    attachAsOwner("create table items (id int primary key)");
+    shop.admin.script(
+        """
+        alter function unpick.lacks_name() rename to earlier;
+        drop table unpick.reading, unpick.due_turns; update unpick.installation set format = 4
+        """);
+    Installation.require(shop.admin, "shop").upgrade(shop.admin);
+
+    assertThat(
+            shop.admin.texts(
+                "select distinct proowner::regrole::text from pg_proc where pronamespace ="
+                    + " 'unpick'::regnamespace"))
+        .containsExactly(dba);
+    Installation.install(shop.own(), "shop", List.of(), List.of());
+  }
+
+  @Test
   void anOwnerRecordsBlocksUndoesMigratesAndRemoves() throws Exception {
     attachAsOwner(ITEMS);
     shop.as("bot", "do $$ begin " + BAD_PRICE + "; end $$");

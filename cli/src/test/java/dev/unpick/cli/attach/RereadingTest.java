@@ -91,6 +91,43 @@ class RereadingTest extends WithRules {
     assertThat(paid()).isEqualTo(Map.of("a", 100L, "b", 50L));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBillInARestoredDatabasesInboxIsAskedAbout(boolean takenOver) throws Exception {
+    List<Group.Point> backup = backUp();
+    orderAndBill("read", "jam");
+    redate(-15);
+    // A restored database has another start than the one that wrote its inbox.
+    shop.admin.script(
+        """
+        create table unpick.copied_inbox as table unpick.inbox;
+        update unpick.copied_inbox set boot = boot - interval '1 hour';
+        create table unpick.copied_journal as table unpick.journal;
+        create table unpick.copied_reading as table unpick.reading
+        """);
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("read", 50L));
+    shop.admin.script(
+        """
+        delete from unpick.journal; insert into unpick.journal table unpick.copied_journal;
+        delete from unpick.reading; insert into unpick.reading table unpick.copied_reading;
+        insert into unpick.inbox table unpick.copied_inbox
+        """);
+    if (takenOver) {
+      // Simulated clusters start at the same time, and so have the same claim.
+      shop.admin.run("update unpick.reading set claim = claim - 1");
+      takeOver();
+    } else {
+      restore(backup);
+      shop.restartAdapter();
+    }
+    orderAndBill("later", "jam");
+    shop.settle();
+    assertThat(chargesAskedAbout()).isOne();
+    assertThat(paid())
+        .isEqualTo(takenOver ? Map.of("later", 50L) : Map.of("read", 50L, "later", 50L));
+  }
+
   @Test
   void aTakeOverDoesNotBringAnUndonePriceBack() throws Exception {
     shop.as("bot", BAD_TEA);

@@ -9,6 +9,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.postgres.Sql;
+import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -171,6 +172,49 @@ class SendsTest extends WithRules {
     shop.settle();
     assertThat(paid()).isEqualTo(Map.of("ann", 100L, "bob", 50L));
     assertThat(groups()).isEqualTo(Map.of("+unsent:shop.new", 1L));
+  }
+
+  private void openRegions(String more) throws Exception {
+    String send = ": {to: billing.bill, input: {customer: id, order: id, pence: pence}}\n";
+    open(
+        """
+        create table bills (id text, region text, pence int, primary key (id, region)) partition by list (region);
+        create table north partition of bills for values in ('n'); create table south partition of bills for values in ('s');
+        create table history partition of bills default;
+        create table customers (id text primary key, region text);
+        """
+            + more,
+        "send:\n  north" + send + "  south" + send);
+    run("biller", "insert into bills values ('ann', 'n', 100)");
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("ann", 100L));
+  }
+
+  /** N5704. */
+  @Test
+  void aNewBillIsSentThoughAnotherWasDeletedInAnotherPartition() throws Exception {
+    openRegions("");
+    run("biller", "delete from bills; insert into bills values ('bob', 's', 50)");
+    shop.settle();
+    KnownBug.stillBreaks(() -> assertThat(paid()).isEqualTo(Map.of("ann", 100L, "bob", 50L)));
+  }
+
+  /** N5705. */
+  @Test
+  void aBillThatOneTriggerMovesAndAnotherArchivesIsNotSentAgain() throws Exception {
+    openRegions(
+        """
+        insert into customers values ('ann', 'n');
+        create function follow() returns trigger language plpgsql as
+          $$ begin update bills set region = new.region where id = new.id and region <> 'h'; return null; end $$;
+        create trigger follow after update on customers for each row execute function follow();
+        create function keep() returns trigger language plpgsql as
+          $$ begin insert into bills values (old.id, 'h', old.pence); return null; end $$;
+        create trigger keep after delete on north for each row execute function keep();
+        """);
+    run("clerk", "update customers set region = 's'");
+    shop.settle();
+    KnownBug.stillBreaks(() -> assertThat(paid()).isEqualTo(Map.of("ann", 100L)));
   }
 
   @ParameterizedTest

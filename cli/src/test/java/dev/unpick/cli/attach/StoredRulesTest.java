@@ -24,7 +24,8 @@ class StoredRulesTest extends WithRules {
         .contains("row_security=off");
 
     // The cluster that packed Ann's bill has charged it, but at another provider than this one's.
-    assertThat(paid()).containsOnlyKeys("bob");
+    // It may have charged Bob's too, since the dump was made.
+    assertThat(paid()).isEmpty();
     assertThat(shop.asked("outcome-unknown")).isNotEmpty();
     for (var asked : shop.asked("outcome-unknown")) {
       shop.decide("send", asked, "");
