@@ -13,6 +13,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
+import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -289,6 +290,21 @@ final class ErasureReachTest extends OnPostgres {
     new Journal(sql, new Layouts(sql)).scan(0, Long.MAX_VALUE, null, it -> left.addAll(it.edits()));
     assertThat(left.stream().map(Edit::row).distinct()).as("only his two keys").hasSize(2);
     assertThat(left).as("his move, and his leaving 4 and coming back").hasSize(4);
+  }
+
+  @Test
+  void soIsOneThatTookHerKeyAfterHerUndoneDelete() throws Exception {
+    attach(
+        "create table people (id int primary key, name text); insert into people values (1, 'bob'),"
+            + " (2, 'secret')");
+    shop.as("bot", "update people set id = 4 where id = 1");
+    shop.as("bot", "update people set id = 3 where id = 4; update people set id = 1 where id = 2");
+    shop.as("bot", "update people set id = 4 where id = 1; delete from people where id = 4");
+    shop.as("bot", "update people set id = 2 where id = 3");
+    shop.revoke("bot");
+    erase("secret", "people:name");
+    shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+    KnownBug.stillBreaks(() -> assertThat(shop.rows("people")).containsExactly("(2,bob)"));
   }
 
   @Test
