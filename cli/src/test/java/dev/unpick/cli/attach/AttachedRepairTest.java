@@ -112,7 +112,8 @@ class AttachedRepairTest extends OnPostgres {
     assertThat(asked.id()).isEqualTo("1:fixed-by-hand:shop.items.price");
     assertThat(Json.write(shop.unpick.listed(asked)))
         .contains("1.25", "clerk")
-        .doesNotContain("125,", "db/");
+        .doesNotContain("db/")
+        .doesNotContainPattern("\\b125\\b");
   }
 
   @Test
