@@ -1083,8 +1083,43 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Erasing one customer lost another, and brought the erased one back](N5301-erasure-takes-a-neighbours-row.md)
 - [Erasing a key lost the row that had left it](N5302-erasure-under-a-reused-key.md)
 - [After an upgrade, an erasure took the next row's former key](N5303-erasure-takes-the-next-row.md)
+- [A migration dropped a new bill, and charged an old one again](N5304-rewrite-drops-a-new-bill.md)
 - [A witness's lock timeout failed commits during upkeep](N5305-witness-times-out-on-the-inbox.md)
+- [A rule stopped logical replication into the table that it reads](N5306-rule-stops-a-subscription.md)
+- [A commit failed after `SET TRANSACTION READ ONLY`](N5307-read-only-commit-fails.md)
 - [A failed block of the psycopg wrapper half committed](N5308-psycopg-block-half-commits.md)
+- [A bill that moved between partitions was charged twice, if its table had an audit trigger](N5309-audited-move-is-charged-twice.md)
+- [After a database's restore, `attach remove` listed a charged bill as never sent](N5310-remove-calls-a-charged-bill-unsent.md)
+- [A waiting bill put an erased customer back into a service](N5311-waiting-bill-outlives-erasure.md)
+- [N5401: A partition that had missed an erasure lost its new calls](N5401-new-order-loses-its-bill.md)
 - [N5402: A saved revocation was dropped by its own retry](N5402-saved-revocation-is-dropped-by-its-retry.md)
+- [N5403: After any erasure, calls to a returning service waited for the coordinator](N5403-calls-wait-for-the-coordinator.md)
+- [N5404: A reversal that an erased account refused was shown as compensated](N5404-reversal-is-swallowed.md)
+- [N5405: An erased customer's charge is reversed if a repair had already passed it on](N5405-handed-over-charge-is-reversed.md)
+- [N5406: After an upgrade, erasing one customer dropped another's refund](N5406-refund-dropped-after-an-upgrade.md)
+- [N5407: A call that a repair adds to a request of a key's new life is erased](N5407-added-call-of-a-new-life-is-erased.md)
+- [N5408: Late calls spent the balance of a key's new life, and were never debited](N5408-late-calls-spend-the-new-balance.md)
+- [An amendment passed to another item with a numeric id](N5501-an-amendment-passes-to-another-numeric-id.md)
+- [An amendment after a `keep` dropped all citations](N5502-an-amendment-after-a-keep-drops-citations.md)
+- [An old `keep` covered a posting's answer that came back](N5503-an-old-keep-covers-a-postings-answer.md)
+- [A `Set` of currencies had another order in each process](N5504-a-set-of-currencies-has-no-steady-order.md)
+- [A second scan was given the first one's recorded keys](N5505-a-second-scan-gets-the-firsts-keys.md)
+- [`answer-changed` vanished after its advice had been taken](N5506-a-question-vanishes-after-its-advice-was-taken.md)
+- [`answer-changed` asks about reversed postings and their reversals](N5507-reversed-postings-are-asked-about.md)
+- [A wrong unit price was adjusted by 0 units](N5508-a-wrong-rate-adjusted-by-nothing.md)
+- [A posting that is kept under another cause changes its answer unasked](N5509-a-kept-postings-new-answer.md)
+- [`decision holds` refunded twice after a spreadsheet had dropped leading zeros](N5601-references-respelt-by-a-spreadsheet.md)
+- [After a restore with 0.7.0, the feed refuses a cursor of this release](N5602-cursor-after-the-way-back.md)
+- [`erase --no-header --key 2` erased whomever the first column named](N5603-key-ignored-without-a-header.md)
+- [While one erasure waited for a database, another erased key lost its new invoice](N5701-erasure-drops-anothers-invoice.md)
+- [When Unpick and the database were both restored, a bill was charged twice](N5702-both-restored-charges-twice.md)
+- [Erasing one customer made a reinstatement lose another](N5703-erasure-makes-a-reinstatement-lose-another.md)
+- [A new bill is not sent if its transaction has deleted one in another partition](N5704-new-bill-after-a-delete-is-not-sent.md)
+- [A bill is charged twice if one trigger moves it and another archives it](N5705-bill-moved-by-a-trigger-is-charged-twice.md)
+- [After a superuser's upgrade, the installation's own role could not install again](N5706-superusers-upgrade-keeps-functions.md)
+- [A candidate that got neither yes nor no kept its group without a leader](a-candidate-for-ever.md)
+- [One night of rules differed from its second database](a-night-of-rules-that-differed.md)
+- [A rejection that the right value would give too waits for the switch](a-sure-rejection-waits.md)
 - [A bill that moved to another partition was sent again](moved-bill-is-sent-again.md)
 - [Readers awaited `read-lost` if a whole leader was lost](read-lost-that-the-oracle-denies.md)
+- [Two seeds with a resumed coordinator fail](two-seeds-with-a-resumed-coordinator.md)
