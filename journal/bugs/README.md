@@ -1120,6 +1120,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A candidate that got neither yes nor no kept its group without a leader](a-candidate-for-ever.md)
 - [One night of rules differed from its second database](a-night-of-rules-that-differed.md)
 - [A rejection that the right value would give too waits for the switch](a-sure-rejection-waits.md)
+- [A replica stopped as it opened, when its turn with the chores came too soon](a-turn-before-the-start.md)
 - [A bill that moved to another partition was sent again](moved-bill-is-sent-again.md)
 - [Readers awaited `read-lost` if a whole leader was lost](read-lost-that-the-oracle-denies.md)
 - [Two seeds with a resumed coordinator fail](two-seeds-with-a-resumed-coordinator.md)
