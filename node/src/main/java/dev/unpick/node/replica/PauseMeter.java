@@ -21,9 +21,14 @@ final class PauseMeter {
   /** A slow node has to run freely for up to this long. */
   private static final long RECOVERY_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** Past the tolerated share. A node that runs half the time is there. */
+  private static final double GRAVE_SHARE = 0.15;
+
   private final long napNanos;
   private final double tolerated;
   private double debtNanos;
+  private long recentNanos;
+  private long recentLateNanos;
   private volatile long lateNanos;
   private volatile boolean slow;
   private volatile boolean quick;
@@ -53,11 +58,26 @@ final class PauseMeter {
     long late = Math.max(0, nanos - napNanos);
     lateNanos += late;
     long counted = late < SHORTEST_COUNTED_NANOS ? 0 : Math.min(late, LONGEST_COUNTED_NANOS);
+    recentNanos += napNanos + counted;
+    recentLateNanos += counted;
     debtNanos =
         Math.clamp(
             debtNanos + counted - tolerated * (napNanos + counted), 0, tolerated * RECOVERY_NANOS);
     slow = slow ? debtNanos > 0 : debtNanos >= SLOW_DEBT_NANOS;
     quick = !slow && debtNanos < QUICK_DEBT_NANOS;
+  }
+
+  /** How the time since the last call has been. */
+  synchronized Capacity.Sign takeSign() {
+    double excess = (double) recentLateNanos / Math.max(1, recentNanos) - tolerated;
+    recentNanos = 0;
+    recentLateNanos = 0;
+    if (!slow) {
+      return Capacity.Sign.WELL;
+    }
+    return excess <= 0
+        ? Capacity.Sign.RECOVERING
+        : excess < GRAVE_SHARE ? Capacity.Sign.SLOW : Capacity.Sign.SICK;
   }
 
   /** In all, since the start. */

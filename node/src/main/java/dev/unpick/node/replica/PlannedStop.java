@@ -48,7 +48,8 @@ record PlannedStop(
         .survey(group)
         .thenAcceptAsync(
             survey ->
-                Balancer.bestSuccessor(own, survey.replicas())
+                replica
+                    .successor(own, survey.replicas())
                     .ifPresent(
                         successor -> {
                           replica.handOver(successor);

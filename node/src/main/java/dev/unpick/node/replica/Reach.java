@@ -67,14 +67,14 @@ final class Reach implements Links.Service {
   }
 
   /**
-   * Null unless such peers leave this node without a majority of these members, or it is slow
-   * beside one of them.
+   * Null unless such peers leave this node without a majority of these members, or it is too slow
+   * to lead.
    */
   @Nullable String problem(List<String> members) {
     List<String> oneWay =
         members.stream().filter(it -> oneWayRounds.getOrDefault(it, 0) >= SURE_ROUNDS).toList();
     if (members.size() - oneWay.size() > members.size() / 2 || oneWay.isEmpty()) {
-      return paces.problem(members);
+      return paces.problem();
     }
     return calledIn.containsKey(oneWay.getFirst())
         ? "Its node cannot connect to " + oneWay

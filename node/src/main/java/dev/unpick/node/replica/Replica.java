@@ -43,7 +43,7 @@ final class Replica implements LocalReplica, Whereabouts {
           + " Otherwise put back the nodes that have it or, to do without it, run `unpick replica"
           + " resume --start-empty`";
 
-  private final Balancer balancer;
+  private final Balancer balancer = new Balancer();
   private final int group;
   private final Services services;
   private final Supplier<Locator> locator;
@@ -76,7 +76,6 @@ final class Replica implements LocalReplica, Whereabouts {
     this.slot = slot;
     this.group = group;
     this.services = services;
-    balancer = new Balancer(services.handBacks());
     this.locator = locator;
     recovery = new ReplicaRecovery(group, services, () -> stopped);
     inbox = new Inbox(services.inboxRooms(), slot::wake);
@@ -202,6 +201,39 @@ final class Replica implements LocalReplica, Whereabouts {
     return current;
   }
 
+  /** Empty unless it leads. Between its slices, a group still has its part of a repair to lose. */
+  Optional<LeaderShares.Led> asLed(boolean nodeRepairs) {
+    RunningReplica current = running;
+    if (current == null || !services.self().equals(current.log().leader())) {
+      return Optional.empty();
+    }
+    Balancer.Load load = nodeRepairs ? Balancer.Load.PRESSED : current.load();
+    return Optional.of(
+        new LeaderShares.Led(group, placed().getFirst(), current.log().status().members(), load));
+  }
+
+  /** Who should take over, now that it has to go. */
+  Optional<String> successor(ReplicaStatus own, List<ReplicaStatus> all) {
+    return services.shares().give(group, placed().getFirst(), Balancer.successors(own, all));
+  }
+
+  /** Hands over if that node's replica is fit. */
+  void offerTo(String node) {
+    ReplicaStatus own = status();
+    var _ =
+        services
+            .survey()
+            .apply(group)
+            .whenComplete(
+                (survey, error) -> {
+                  if (error == null && Balancer.successors(own, survey.replicas()).contains(node)) {
+                    handOver(node);
+                  } else {
+                    services.shares().stays(group);
+                  }
+                });
+  }
+
   void handOver(String successor) {
     RunningReplica current = running;
     if (current != null) {
@@ -288,7 +320,7 @@ final class Replica implements LocalReplica, Whereabouts {
       watchForStall();
       RunningReplica current = running;
 
-      ReplicaStatus own = status();
+      ReplicaStatus own = withoutWarning(current, status());
       if (own.healthy()) {
         recovery.deleteDamaged();
         if (current != null && wasEmptyWhenChecked) {
@@ -297,7 +329,7 @@ final class Replica implements LocalReplica, Whereabouts {
       } else {
         others = locator.get().othersToAsk(group);
       }
-      if (balancer.isRestless(own, placed().getFirst())
+      if (balancer.isRestless(own)
           || !placed().contains(own.node())
           || hasRotted(current)
           || own.awaitsActivation()
@@ -309,6 +341,13 @@ final class Replica implements LocalReplica, Whereabouts {
     } catch (RuntimeException e) {
       LOG.warn("group-{}: upkeep failed", group, e);
     }
+  }
+
+  private static ReplicaStatus withoutWarning(@Nullable RunningReplica current, ReplicaStatus own) {
+    String problem = own.problem();
+    return current != null && problem != null && current.isNearLimit(problem)
+        ? own.as(own.state(), null)
+        : own;
   }
 
   private void act(@Nullable RunningReplica current, ReplicaStatus own, Survey survey) {
@@ -327,10 +366,9 @@ final class Replica implements LocalReplica, Whereabouts {
       followGroup(current, survey);
     }
     awaitsFounders = survey.awaitsFounders(placed());
-    balancer
-        .successor(
-            own, placed().getFirst(), all, current == null ? Balancer.Load.IDLE : current.load())
-        .ifPresent(this::handOver);
+    if (balancer.mustLeave(own, all)) {
+      successor(own, all).ifPresent(this::handOver);
+    }
     if (current != null && own.awaitsActivation() && own.sharesItsCodeWith(all)) {
       current.activate();
     }

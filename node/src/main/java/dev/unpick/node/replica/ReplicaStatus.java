@@ -87,7 +87,7 @@ public record ReplicaStatus(
     return as(State.FAILED, why);
   }
 
-  ReplicaStatus as(State other, String why) {
+  ReplicaStatus as(State other, @Nullable String why) {
     return new ReplicaStatus(
         group,
         node,

@@ -31,7 +31,7 @@ record Services(
     CommitClock commitClock,
     DiskSpace diskSpace,
     Reach reach,
-    HandBacks handBacks,
+    LeaderShares shares,
     Courier courier,
     Dispatcher dispatcher,
     LongAdder proposedBytes,

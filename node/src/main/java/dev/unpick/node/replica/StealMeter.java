@@ -18,9 +18,7 @@ final class StealMeter {
   private static final int IO_WAIT = 4;
   private static final int STEAL = 7;
 
-  private static final double SLOW_SHARE = 0.4;
-  private static final double QUICK_SHARE = 0.25;
-  private static final double SMOOTHING = 3;
+  private static final double SMOOTHING = 5;
 
   /** What an idle machine loses is the delay of its wake-ups, and says nothing of its capacity. */
   private static final double LEAST_WANTED = 0.1;
@@ -30,7 +28,7 @@ final class StealMeter {
 
   private long[] last = {};
   private volatile double share;
-  private volatile boolean slow;
+  private volatile boolean isShort;
 
   /** Once a second, from one thread. */
   void measure() {
@@ -54,20 +52,22 @@ final class StealMeter {
       long wanted = all - (now[IDLE] - last[IDLE]) - (now[IO_WAIT] - last[IO_WAIT]);
       double stolen =
           wanted <= LEAST_WANTED * all ? 0 : (double) (now[STEAL] - last[STEAL]) / wanted;
-      double smoothed = Double.isNaN(share) ? stolen : share + (stolen - share) / SMOOTHING;
-      share = smoothed;
-      slow = slow ? smoothed >= QUICK_SHARE : smoothed >= SLOW_SHARE && wanted >= SHORT_FROM * all;
+      share = Double.isNaN(share) ? stolen : share + (stolen - share) / SMOOTHING;
+      isShort = wanted >= SHORT_FROM * all;
     } else {
       share = Double.NaN; // Or a node that has just started would pass for quick on any host.
     }
     last = now;
   }
 
-  boolean isSlow() {
-    return slow;
+  /** Whether the machine had little time to spare in the last second. */
+  boolean isShort() {
+    return isShort;
   }
 
-  boolean isQuick() {
-    return share < QUICK_SHARE;
+  /** How many hundredths it gets of the time that it wants, or 0 if that is not known yet. */
+  int grantedPercent() {
+    double stolen = share;
+    return Double.isNaN(stolen) ? 0 : (int) Math.max(1, Math.round(100 * (1 - stolen)));
   }
 }

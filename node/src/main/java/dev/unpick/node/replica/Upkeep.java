@@ -6,8 +6,12 @@ import dev.unpick.replication.link.Links;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -94,29 +98,45 @@ final class Upkeep {
   private void keepUp() {
     services.diskSpace().measure();
     movedFolders.keepUp(disk());
-    vitals.keepUp(services.replication().takeQuickestWriteNanos());
     services.load().measure();
     noteFoundings();
 
     if (replicas.values().removeIf(Replica::hasLeft)) {
       startReplicas.run();
     }
+    Set<String> fellows = new HashSet<>();
+    replicas.values().forEach(replica -> fellows.addAll(replica.status().members()));
+    fellows.remove(links.self());
+    vitals.keepUp(services.replication().takeQuickestWriteNanos(), hasSlowLog(), fellows);
     replicas.values().forEach(Replica::keepUp);
+    shareLeaders();
     tellCulprits();
     tidySharedLog();
-    services
-        .reach()
-        .keepUp(
-            replicas.values().stream()
-                .map(Replica::status)
-                .flatMap(status -> status.members().stream())
-                .toList());
+    services.reach().keepUp(fellows);
     codeExchange.keepUp(
         replicas.entrySet().stream()
             .flatMap(it -> fellows(it.getKey(), it.getValue()))
             .filter(node -> !node.equals(links.self()))
             .distinct()
             .toList());
+  }
+
+  private boolean hasSlowLog() {
+    return replicas.values().stream()
+        .map(Replica::log)
+        .anyMatch(log -> log != null && log.hasSlowDisk());
+  }
+
+  private void shareLeaders() {
+    boolean repairs = services.workers().budget().isRepairing(System.nanoTime());
+    List<Replica> all = List.copyOf(replicas.values());
+    List<LeaderShares.Led> led = all.stream().flatMap(it -> it.asLed(repairs).stream()).toList();
+    long due = all.stream().filter(it -> it.placed().indexOf(links.self()) == 0).count();
+    vitals
+        .share(led, (int) due)
+        .forEach(
+            (group, node) ->
+                Optional.ofNullable(replicas.get(group)).ifPresent(it -> it.offerTo(node)));
   }
 
   /** During a move, every placed node may be new or dead. */

@@ -3,7 +3,9 @@ package dev.unpick.node.replica;
 import dev.unpick.replication.link.Links;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** What a node notices of overload, and of slow or silent nodes. Thread-safe. */
@@ -13,15 +15,16 @@ public final class Vitals {
   private final PauseMeter pauses;
   private final StealMeter steal = new StealMeter();
   final Paces paces;
-  final HandBacks handBacks;
+  final LeaderShares shares;
 
   /** It begins to watch at once. */
   Vitals(Links links, Inbox.Rooms inboxes, boolean sharesCores, BooleanSupplier stopped) {
     this.links = links;
     this.inboxes = inboxes;
     pauses = new PauseMeter(sharesCores);
-    paces = new Paces(pauses, steal, ManagementFactory.getRuntimeMXBean().getStartTime());
-    handBacks = new HandBacks(paces::isColder);
+    shares = new LeaderShares(links.self());
+    long startedMillis = ManagementFactory.getRuntimeMXBean().getStartTime();
+    paces = new Paces(pauses, steal, startedMillis, shares::standing);
     pauses.watchUntil(stopped);
     // Such nodes keep each other waiting for long, and would have many peers to ping.
     if (!sharesCores) {
@@ -29,11 +32,15 @@ public final class Vitals {
     }
   }
 
-  /** Once a second, from one thread, with the quickest write to a log since the last time. */
-  void keepUp(OptionalLong quickestWrite) {
+  /** See {@link Paces#keepUp}. */
+  void keepUp(OptionalLong quickestWrite, boolean hasSlowLog, Set<String> fellows) {
     steal.measure();
-    paces.keepUp(quickestWrite);
-    handBacks.endRound();
+    paces.keepUp(quickestWrite, hasSlowLog, fellows);
+  }
+
+  /** See {@link LeaderShares#plan}. */
+  Map<Integer, String> share(List<LeaderShares.Led> led, int due) {
+    return shares.plan(led, due, paces.capacity(), paces.fellows());
   }
 
   /** When a node's process started, or 0 for long ago. A slow one counts as the youngest. */

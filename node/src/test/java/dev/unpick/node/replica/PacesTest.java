@@ -1,23 +1,28 @@
 package dev.unpick.node.replica;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PacesTest {
-  private static final List<String> MEMBERS = List.of("0", "1", "2");
+  private static final Set<String> FELLOWS = Set.of("1", "2");
 
   private final List<PauseMeter> meters =
       Stream.generate(() -> new PauseMeter(false)).limit(3).toList();
   private final List<StealMeter> hosts = Stream.generate(StealMeter::new).limit(3).toList();
   private final List<Paces> nodes =
       IntStream.range(0, 3)
-          .mapToObj(it -> new Paces(meters.get(it), hosts.get(it), 1 + it))
+          .mapToObj(
+              it ->
+                  new Paces(
+                      meters.get(it), hosts.get(it), 1 + it, new LeaderShares("" + it)::standing))
           .toList();
   private final long[] ticks = new long[3];
   private boolean lastIsDown;
@@ -28,7 +33,9 @@ class PacesTest {
     for (int round = 0; round < count; round++) {
       for (int node = 0; node < nodes.size(); node++) {
         long nanos = Duration.ofMillis(millis[node]).toNanos();
-        nodes.get(node).keepUp(nanos == 0 ? OptionalLong.empty() : OptionalLong.of(nanos));
+        nodes
+            .get(node)
+            .keepUp(nanos == 0 ? OptionalLong.empty() : OptionalLong.of(nanos), false, FELLOWS);
       }
       own.heard("1", nodes.get(1).own());
       if (!lastIsDown) {
@@ -38,90 +45,78 @@ class PacesTest {
   }
 
   @Test
-  void aDiskIsSlowAfterTwoRounds_untilAWriteIsQuick() {
+  void aDiskIsSlowAfterThreeRounds_untilAWriteIsQuick() {
     rounds(5, 1, 1, 1);
+    rounds(2, 50, 1, 1);
+    assertThat(own.problem()).isNull();
     rounds(1, 50, 1, 1);
-    assertThat(own.problem(MEMBERS)).isNull();
-    rounds(1, 50, 1, 1);
-    assertThat(own.problem(MEMBERS)).isEqualTo(Paces.SLOW_DISK);
+    assertThat(own.problem()).isEqualTo(Paces.SLOW_DISK);
     rounds(1, 1, 1, 1);
-    assertThat(own.problem(MEMBERS)).isNull();
+    assertThat(own.problem()).isNull();
   }
 
   @Test
   void onlyIfItIsTheOddOneOut() {
     rounds(5, 50, 40, 1);
-    assertThat(own.problem(MEMBERS)).isNull();
+    assertThat(own.problem()).isNull();
   }
 
   @Test
   void norArePausesAProblemThatMostNodesHave() {
-    pause(0, 200);
-    pause(1, 0);
     pause(2, 0);
-    rounds(1, 1, 1, 1);
-    assertThat(own.problem(MEMBERS)).contains("paused");
-
-    pause(1, 200);
-    rounds(1, 1, 1, 1);
-    assertThat(own.problem(MEMBERS)).isNull();
+    for (int round = 0; round < 5; round++) {
+      pause(0, 200);
+      pause(1, 200);
+      rounds(1, 1, 1, 1);
+    }
+    assertThat(own.capacity()).isEqualTo(Capacity.FULL);
   }
 
   @Test
   void theOneFellowThatIsLeftIsEnoughToCompareWith() {
-    pause(1, 0);
-    pause(2, 0);
     rounds(1, 1, 1, 1);
     lastIsDown = true;
-    rounds(5, 50, 1, 1);
-    assertThat(own.problem(MEMBERS)).isEqualTo(Paces.SLOW_DISK);
-
-    pause(0, 200);
-    assertThat(own.problem(MEMBERS)).contains("paused");
-
-    pause(1, 200);
-    rounds(2, 1, 1, 1);
-    assertThat(own.problem(MEMBERS)).isNull();
+    rounds(7, 50, 1, 1);
+    assertThat(own.problem()).isEqualTo(Paces.SLOW_DISK);
   }
 
   @Test
-  void aNodeWhoseHostTakesHalfItsTimeIsSlowWithinFiveSeconds_evenOnceItHasLessToDo() {
-    pause(1, 0);
-    pause(2, 0);
-    rounds(1, 1, 1, 1);
+  void aNodeWhoseHostTakesHalfItsTimeSaysSoWithinFiveSeconds_evenOnceItHasLessToDo() {
     spend(5, 50, 2);
     spend(4, 42, 47);
-    assertThat(own.problem(MEMBERS)).contains("withholds");
+    assertThat(own.capacity()).isEqualTo(2);
 
+    spend(10, 42, 47);
     spend(60, 15, 15);
-    assertThat(own.problem(MEMBERS)).contains("withholds");
+    assertThat(own.capacity()).isEqualTo(1);
+    assertThat(own.problem()).isNull();
 
-    spend(4, 15, 1);
-    assertThat(own.problem(MEMBERS)).isNull();
+    spend(60, 15, 1);
+    assertThat(own.capacity()).isGreaterThan(1);
+  }
+
+  @Test
+  void oneWhoseHostTakesNearlyAllLeadsNothing() {
+    spend(10, 15, 85);
+    assertThat(own.problem()).isEqualTo(Paces.WITHHELD);
   }
 
   @Test
   void oneBadSecondIsNoProblem_norIsAnIdleMachinesSteal() {
-    pause(1, 0);
-    pause(2, 0);
-    rounds(1, 1, 1, 1);
     spend(5, 50, 2);
     spend(1, 5, 95);
-    assertThat(own.problem(MEMBERS)).isNull();
+    assertThat(own.capacity()).isEqualTo(Capacity.FULL);
     spend(60, 2, 6);
-    assertThat(own.problem(MEMBERS)).isNull();
+    assertThat(own.capacity()).isEqualTo(Capacity.FULL);
   }
 
   /** Machines that had little to do lost this much, and their leaders moved to and fro. */
   @Test
   void norIsStealWhileTheMachineHasTimeToSpare() {
-    pause(1, 0);
-    pause(2, 0);
-    rounds(1, 1, 1, 1);
     spend(5, 50, 2);
     spend(10, 8, 8);
     spend(4, 10, 50);
-    assertThat(own.problem(MEMBERS)).isNull();
+    assertThat(own.capacity()).isEqualTo(Capacity.FULL);
   }
 
   @Test
@@ -140,6 +135,7 @@ class PacesTest {
       hosts
           .getFirst()
           .measure("cpu  %d 0 0 %d 0 0 0 %d 0 0".formatted(ticks[0], ticks[1], ticks[2]));
+      rounds(1, 1, 1, 1);
     }
   }
 
@@ -161,22 +157,26 @@ class PacesTest {
   void anIdleOneGetsAnotherChance() {
     rounds(5, 50, 1, 1);
     rounds(9, 0, 1, 1);
-    assertThat(own.problem(MEMBERS)).isNotNull();
+    assertThat(own.problem()).isNotNull();
     rounds(1, 0, 1, 1);
-    assertThat(own.problem(MEMBERS)).isNull();
+    assertThat(own.problem()).isNull();
   }
 
   @Test
   void aFellowIsColdOnlyForAWhile_andOnlyBesideAWarmNode() {
     nodes.get(1).coldUntil(() -> false);
-    rounds(1, 1, 1, 1);
-    assertThat(own.isColder("1")).isTrue();
-    assertThat(own.isColder("2")).isFalse();
+    rounds(2, 1, 1, 1);
+    assertThat(isColder("1")).isTrue();
+    assertThat(isColder("2")).isFalse();
 
     own.coldUntil(() -> false);
-    assertThat(own.isColder("1")).isFalse();
+    assertThat(isColder("1")).isFalse();
 
     rounds(Paces.COLD_ROUNDS, 1, 1, 1);
-    assertThat(own.isColder("1")).isFalse();
+    assertThat(isColder("1")).isFalse();
+  }
+
+  private boolean isColder(String fellow) {
+    return requireNonNull(own.fellows().get(fellow)).cold();
   }
 }
