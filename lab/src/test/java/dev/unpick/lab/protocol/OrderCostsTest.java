@@ -40,7 +40,7 @@ final class OrderCostsTest extends ThreeDepots {
     unpick.settle();
     long many = allocatedBy(open);
 
-    KnownBug.stillBreaks(() -> assertThat(many).isLessThan(2 * few));
+    assertThat(many).isLessThan(2 * few);
   }
 
   private void revoke(int names) {

@@ -1,6 +1,7 @@
 package dev.unpick.core.revocation;
 
 import dev.unpick.model.Hashes;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable map from names. A change copies one path, and shares the rest. */
@@ -13,7 +14,7 @@ final class HashTrie<V> {
   @SuppressWarnings("ArrayRecordComponent")
   private record Branch(@Nullable Node[] children) implements Node {}
 
-  /** Only names whose whole hashes are equal are chained. The newest comes first. */
+  /** Only names whose whole hashes are equal are chained. */
   private record Leaf(long hash, String name, Object value, @Nullable Leaf next) implements Node {}
 
   private final @Nullable Node root;
@@ -41,6 +42,24 @@ final class HashTrie<V> {
     return null;
   }
 
+  /** Shows each name's value, in no useful order. */
+  void forEach(Consumer<V> visitor) {
+    forEach(root, visitor);
+  }
+
+  @SuppressWarnings("unchecked")
+  private void forEach(@Nullable Node node, Consumer<V> visitor) {
+    if (node instanceof Branch branch) {
+      for (Node child : branch.children) {
+        forEach(child, visitor);
+      }
+    } else {
+      for (var leaf = (Leaf) node; leaf != null; leaf = leaf.next) {
+        visitor.accept((V) leaf.value);
+      }
+    }
+  }
+
   HashTrie<V> with(String name, V value) {
     return new HashTrie<>(insert(root, new Leaf(Hashes.of(0, name), name, value, null), 0));
   }
@@ -50,8 +69,12 @@ final class HashTrie<V> {
       return leaf;
     }
     if (node instanceof Leaf old && old.hash == leaf.hash) {
-      return new Leaf(
-          leaf.hash, leaf.name, leaf.value, old.name.equals(leaf.name) ? old.next : old);
+      Leaf chain = leaf;
+      for (Leaf each = old; each != null; each = each.next) {
+        chain =
+            each.name.equals(leaf.name) ? chain : new Leaf(each.hash, each.name, each.value, chain);
+      }
+      return chain;
     }
     @Nullable Node[] children =
         node instanceof Branch branch ? branch.children.clone() : new Node[WIDTH];

@@ -16,17 +16,19 @@ import java.util.List;
  */
 public final class RevocationCopy {
   private static final int PAGE = 256;
+  private static final List<Character> TAGS =
+      List.of(Tables.Meta.REVOCATION_LOG, Tables.Meta.REVOCATION_MARKS);
 
   private final MemoryStore copy = new MemoryStore();
 
   /** On the store's own thread. Any one thread may use the result. */
   public RevocationCopy(Store store) {
-    byte[] first = {Tables.Meta.REVOCATION_LOG};
-    byte[] end = {Tables.Meta.REVOCATION_LOG + 1};
     var puts = new ArrayList<Batch.Put>();
-    store
-        .entries(Spaces.META, first, end, PAGE)
-        .forEachRemaining(it -> puts.add(new Batch.Put(Spaces.META, it.key(), it.value())));
+    for (char tag : TAGS) {
+      store
+          .entries(Spaces.META, new byte[] {(byte) tag}, new byte[] {(byte) (tag + 1)}, PAGE)
+          .forEachRemaining(it -> puts.add(new Batch.Put(Spaces.META, it.key(), it.value())));
+    }
     copy.apply(new Batch(store.lastBatch(), 0, puts, List.of(), List.of(), 0));
   }
 
@@ -34,7 +36,7 @@ public final class RevocationCopy {
   public void take(Batch batch) {
     List<Batch.Put> puts =
         batch.puts().stream()
-            .filter(it -> it.space() == Spaces.META && it.key()[0] == Tables.Meta.REVOCATION_LOG)
+            .filter(it -> it.space() == Spaces.META && TAGS.contains((char) it.key()[0]))
             .toList();
     copy.apply(new Batch(batch.id(), batch.follows(), puts, List.of(), List.of(), 0));
   }

@@ -1,5 +1,6 @@
 package dev.unpick.core.revocation;
 
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Hashes;
@@ -11,15 +12,19 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.Spliterators;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One group's copy of the numbered changes to who is revoked, what is patched, and which repairs
@@ -29,6 +34,8 @@ import java.util.TreeSet;
  */
 public final class RevocationLog {
   private static final int PRINCIPALS_PER_MESSAGE = 2000;
+  private static final int CHANGES_PER_READ = 64;
+  private static final byte[] END = {Tables.Meta.REVOCATION_LOG + 1};
 
   /**
    * The new states of some principals.
@@ -106,93 +113,128 @@ public final class RevocationLog {
     }
   }
 
+  private final Staging staging;
   private final StateTable<Long, Change> changes;
-  private Revocations current = Revocations.NONE;
-  private long version;
-  private long firstVersion = 1;
-  private long lastClock;
-  private long lastBlockChange;
-  private long digest;
+  private final Register<List<LogState.Mark>> marks;
+  private LogState state;
   private long lineage;
-  private final Set<Long> hashes = new HashSet<>(Set.of(0L));
-  private final Set<String> principals = new TreeSet<>();
-  private final Set<Patching> patchings = new LinkedHashSet<>();
-  private final Set<Discard> discards = new LinkedHashSet<>();
+
+  /** Null until somebody asks, which only the coordinator does. */
+  private @Nullable Set<Long> hashes;
 
   public RevocationLog(Staging staging) {
+    this.staging = staging;
     changes =
         staging.table(
             Spaces.META,
             Tables.Meta.REVOCATION_LOG,
             number -> Keys.of(number.longValue()),
             Change.CODEC);
-    changes.all(Tables.Meta.REVOCATION_LOG).forEach(found -> apply(found.value()));
+    marks =
+        staging.register(Spaces.META, Tables.Meta.REVOCATION_MARKS, LogState.Mark.LIST, List.of());
+    state = LogState.load(marks.get(), this::storedAfter);
+    if (!state.marks().equals(marks.get())) {
+      marks.setLazily(state.marks()); // Releases up to 0.7.0 stored none.
+    }
+  }
+
+  private Iterator<Change> storedAfter(long version) {
+    var stored = staging.store().entries(Spaces.META, keyOf(version + 1), END, CHANGES_PER_READ);
+    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(stored, 0), false)
+        .map(entry -> Change.CODEC.decode(entry.value()))
+        .iterator();
+  }
+
+  private static byte[] keyOf(long version) {
+    return Staging.tagged(Tables.Meta.REVOCATION_LOG, Keys.of(version));
+  }
+
+  private void forEachChange(Consumer<Change> visitor) {
+    changes.visit(
+        keyOf(0),
+        END,
+        CHANGES_PER_READ,
+        found -> {
+          visitor.accept(found.value());
+          return true;
+        });
   }
 
   /** Of the last change, or 0. */
   public long version() {
-    return version;
+    return state.version();
   }
 
   /** The version of the last whole change, or 1. */
   public long firstVersion() {
-    return firstVersion;
+    return state.firstVersion();
   }
 
   /** A hash of all changes from the last whole one on. */
   public long digest() {
-    return digest;
+    return state.digest();
   }
 
   /** Whether this is one of its changes' hashes, or has ever been its digest. */
   public boolean hasHad(long hash) {
+    if (hashes == null) {
+      var all = new HashSet<>(Set.of(0L));
+      long[] digest = {0};
+      forEachChange(
+          change -> {
+            digest[0] = Hashes.of(change.whole ? 0 : digest[0], change.hash());
+            all.addAll(List.of(change.hash(), digest[0]));
+          });
+      hashes = all;
+    }
     return hashes.contains(hash);
   }
 
   public Revocations current() {
-    return current;
+    return state.current();
   }
 
   /** Oldest first. */
   public List<Patching> patchings() {
-    return List.copyOf(patchings);
+    return state.patchings();
   }
 
+  /** Oldest first. */
   public Set<Discard> discards() {
-    return Collections.unmodifiableSet(discards);
+    return new LinkedHashSet<>(state.discards());
   }
 
-  /** All that any change has named. */
-  public List<String> principals() {
-    return List.copyOf(principals);
-  }
-
+  /** In the order of their names. */
   public List<String> blocked() {
-    return principals.stream().filter(current::isBlocked).toList();
+    return current().all().stream()
+        .filter(PrincipalState::isBlocked)
+        .map(PrincipalState::principal)
+        .toList();
   }
 
   /** By principal, each state that it has had, oldest first. */
   public Map<String, List<PrincipalState>> trails() {
     var trails = new TreeMap<String, List<PrincipalState>>();
-    for (var found : changes.all(Tables.Meta.REVOCATION_LOG)) {
-      for (PrincipalState state : found.value().states) {
-        var trail = trails.computeIfAbsent(state.principal(), _ -> new ArrayList<>());
-        if (trail.isEmpty() || !trail.getLast().equals(state)) {
-          trail.add(state);
-        }
-      }
-    }
+    forEachChange(
+        change -> {
+          for (PrincipalState each : change.states) {
+            var trail = trails.computeIfAbsent(each.principal(), _ -> new ArrayList<>());
+            if (trail.isEmpty() || !trail.getLast().equals(each)) {
+              trail.add(each);
+            }
+          }
+        });
     return trails;
   }
 
   /** The latest end of a revocation. A partition's new actions must come after it. */
   public long lastClock() {
-    return lastClock;
+    return state.lastClock();
   }
 
   /** The version of the last change that bears on live requests, and not only on repairs. */
   public long lastBlockChange() {
-    return lastBlockChange;
+    return state.lastBlockChange();
   }
 
   /** For the changes that are made here from now on. */
@@ -207,12 +249,13 @@ public final class RevocationLog {
 
   public void append(List<PrincipalState> states, List<Patching> added) {
     if (!states.isEmpty() || !added.isEmpty()) {
-      take(List.of(new Change(version + 1, false, lineage, states, added, List.of())));
+      take(List.of(new Change(version() + 1, false, lineage, states, added, List.of())));
     }
   }
 
   public void append(Discard discard) {
-    take(List.of(new Change(version + 1, false, lineage, List.of(), List.of(), List.of(discard))));
+    take(
+        List.of(new Change(version() + 1, false, lineage, List.of(), List.of(), List.of(discard))));
   }
 
   /** Makes a whole change, which a copy of up to another version takes too. */
@@ -221,21 +264,25 @@ public final class RevocationLog {
       List<PrincipalState> changed,
       Set<Patching> added,
       Set<Discard> discarded) {
-    patchings.addAll(added);
+    List<Patching> patched =
+        Stream.concat(patchings().stream(), added.stream()).distinct().toList();
+    Set<Discard> discards = discards();
     discards.addAll(discarded);
-    Revocations next = current.with(changed);
-    changed.forEach(state -> principals.add(state.principal()));
-    List<PrincipalState> all = principals.stream().map(next::of).toList();
-    long after = Math.max(version, otherVersion) + 1;
-    take(List.of(new Change(after, true, lineage, all, patchings(), List.copyOf(discards))));
+    List<PrincipalState> all = current().with(changed).all();
+    long after = Math.max(version(), otherVersion) + 1;
+    take(List.of(new Change(after, true, lineage, all, patched, List.copyOf(discards))));
   }
 
   /** Copies those of another group's changes that come next. */
   public void take(List<Change> offered) {
     for (Change change : offered) {
-      if (change.whole ? change.version > version : change.version == version + 1) {
-        changes.put(change.version, change);
-        apply(change);
+      if (change.whole ? change.version > version() : change.version == version() + 1) {
+        state = state.after(change);
+        changes.put(change.version, state.last());
+        marks.set(state.marks());
+        if (hashes != null) {
+          hashes.addAll(List.of(change.hash(), digest()));
+        }
       }
     }
   }
@@ -244,39 +291,12 @@ public final class RevocationLog {
   public List<Change> after(long known) {
     var page = new ArrayList<Change>();
     int named = 0;
-    for (long next = Math.max(known + 1, firstVersion);
-        next <= version && named < PRINCIPALS_PER_MESSAGE;
+    for (long next = Math.max(known + 1, firstVersion());
+        next <= version() && named < PRINCIPALS_PER_MESSAGE;
         next++) {
       page.add(Objects.requireNonNull(changes.get(next)));
       named += page.getLast().states.size() + page.getLast().discards.size();
     }
     return page;
-  }
-
-  private void apply(Change change) {
-    if (change.whole
-        || change.states.stream()
-            .anyMatch(it -> !it.isBlocked() || !current.of(it.principal()).isBlocked())) {
-      lastBlockChange = change.version;
-    }
-    current = (change.whole ? Revocations.NONE : current).with(change.states);
-    if (change.whole) {
-      patchings.clear();
-      discards.clear();
-    }
-    patchings.addAll(change.patchings);
-    discards.addAll(change.discards);
-    version = change.version;
-    long hash = change.hash();
-    digest = Hashes.of(change.whole ? 0 : digest, hash);
-    hashes.add(hash);
-    hashes.add(digest);
-    for (PrincipalState state : change.states) {
-      principals.add(state.principal());
-      for (Ruling.Revoke revocation : state.revocations()) {
-        lastClock = Math.max(lastClock, Objects.requireNonNullElse(revocation.lastClock(), 0L));
-      }
-    }
-    firstVersion = change.whole ? version : firstVersion;
   }
 }

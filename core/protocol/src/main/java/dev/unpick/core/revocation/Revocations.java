@@ -3,7 +3,9 @@ package dev.unpick.core.revocation;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -24,6 +26,14 @@ public final class Revocations {
       next = next.with(state.principal(), state);
     }
     return new Revocations(next);
+  }
+
+  /** Of all that any change has named, in the order of their names. */
+  List<PrincipalState> all() {
+    var all = new ArrayList<PrincipalState>();
+    states.forEach(all::add);
+    all.sort(Comparator.comparing(PrincipalState::principal));
+    return all;
   }
 
   public PrincipalState of(String principal) {

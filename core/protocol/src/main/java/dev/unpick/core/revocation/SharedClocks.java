@@ -14,7 +14,7 @@ import java.util.WeakHashMap;
  * names have the same, so each map is written once and then referred to by its number.
  */
 final class SharedClocks {
-  /** Every leader keeps every revocation, so those in one process share the maps too. */
+  /** Several changes have the maps of one order, so a process keeps each only once. */
   private static final Map<Map<Integer, Long>, WeakReference<Map<Integer, Long>>> KNOWN =
       Collections.synchronizedMap(new WeakHashMap<>());
 
