@@ -4,6 +4,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * The leader's side of one group. It has no threads, sockets, files or clocks: one thread of its
@@ -39,6 +40,12 @@ public interface Machine {
 
   /** Spares it asking every partition who is revoked. A host calls it at the start, if at all. */
   default void gossipWith(GossipPeers peers) {}
+
+  /**
+   * Takes a measure of how many microseconds the oldest message has waited that the host has yet to
+   * pass in, or 0. A host that queues messages calls it at the start.
+   */
+  default void checkBacklogWith(LongSupplier unreadMicros) {}
 
   /** Takes a command. Exactly one {@link Output.Respond} with its ticket follows, now or later. */
   void submit(long ticket, Command command, long now);

@@ -39,11 +39,14 @@ final class Inbox {
     }
   }
 
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Arrival(byte[] message, long nanos) {}
+
   private final Runnable owner;
   private final FloodControl floods;
   private final WriteStages stages;
   private final FairQueue commands;
-  private final Deque<byte[]> messages = new ArrayDeque<>();
+  private final Deque<Arrival> messages = new ArrayDeque<>();
   private final LookUpQueue lookUps;
   private final WaitingRoom.Line messageBytes;
   private Function<List<? extends Command>, CompletableFuture<?>> prefetch = _ -> KeyPrefetch.NONE;
@@ -98,7 +101,7 @@ final class Inbox {
       if (Envelope.isLookUp(message)) {
         lookUps.add(message, System.nanoTime());
       } else {
-        messages.add(message);
+        messages.add(new Arrival(message, System.nanoTime()));
       }
       wake();
     }
@@ -124,7 +127,13 @@ final class Inbox {
   }
 
   synchronized byte @Nullable [] pollMessage() {
-    return released(messages.poll());
+    Arrival oldest = messages.poll();
+    return oldest == null ? null : released(oldest.message);
+  }
+
+  /** How long the oldest message has waited, or 0. Look-ups do not count. */
+  synchronized long unreadMicros() {
+    return messages.isEmpty() ? 0 : (System.nanoTime() - messages.getFirst().nanos) / 1000;
   }
 
   /** Those messages have a {@linkplain LookUpQueue queue of their own}. */

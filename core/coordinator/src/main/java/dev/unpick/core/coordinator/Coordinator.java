@@ -3,10 +3,8 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
-import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
-import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Bundle;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
@@ -39,6 +37,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +47,12 @@ public final class Coordinator implements Machine {
 
   /** A step visits every partition, and must leave time for taking their reports. */
   private static final long STEP_MICROS_PER_PARTITION = 3;
+
+  /** It adds up the counts of those that a repair has touched. */
+  private static final long STEP_MICROS_PER_TOUCHED = 20;
+
+  /** For each so many partitions its caches are larger by the usual size, to hold a row of each. */
+  private static final int PARTITIONS_PER_CACHE = 500;
 
   private static final long QUIET_MICROS_PER_PARTITION = 20;
   private static final long QUIET_STEP_MICROS = 50_000;
@@ -70,6 +75,7 @@ public final class Coordinator implements Machine {
   private final OutdatedPlans outdated;
   private final StoredProgress storedProgress;
   private final Reports reports;
+  private final UnreadReports unread;
   private final Nodes nodes;
   private final OrderPositions moments;
 
@@ -104,7 +110,8 @@ public final class Coordinator implements Machine {
 
   public Coordinator(Catalog catalog, Settings settings, Store store, long term, long now) {
     this.catalog = catalog;
-    staging = new Staging(store, term, settings.cacheEntries());
+    int caches = 1 + catalog.partitionCount() / PARTITIONS_PER_CACHE;
+    staging = new Staging(store, term, Math.multiplyExact(caches, settings.cacheEntries()));
     repairStore = new RepairStore(staging);
     topology =
         new TopologyStore(staging, Safeguards.of(settings.approvals(), settings.retention()));
@@ -155,6 +162,8 @@ public final class Coordinator implements Machine {
     reportValidator =
         new ReportValidator(
             staging, lastRestore, erasures, repairStore, redos, reports, rollCall, post, term, now);
+    unread =
+        new UnreadReports(new Reception(reports, reportValidator, repairStore, erasures, post));
     repairStore.open().stream()
         .filter(plan -> plan.kind == Repair.Kind.PROBE)
         .forEach(repairStore::discard);
@@ -170,7 +179,8 @@ public final class Coordinator implements Machine {
 
   @Override
   public void submit(long ticket, Command command, long now) {
-    reports.listen(now);
+    reports.listening().advance(now);
+    unread.readAll(now);
     Reply reply;
     try {
       reply =
@@ -263,7 +273,7 @@ public final class Coordinator implements Machine {
 
   @Override
   public void receive(byte[] message, long now) {
-    reports.listen(now);
+    reports.listening().advance(now);
     if (Bundle.is(message)) {
       Bundle bundle = Bundle.CODEC.decode(message);
       nodes.take(bundle, now);
@@ -278,42 +288,42 @@ public final class Coordinator implements Machine {
       return;
     }
     for (Frame frame : envelope.frames()) {
-      if (frame instanceof Frame.Control control) {
-        Report report = ControlCodec.REPORT.decode(control.bytes());
-        Lineage.Footing footing = Lineage.Footing.CODEC.decode(control.lineage());
-        if (reportValidator.admit(envelope.from(), report, footing, now)) {
-          Report last = reports.of(envelope.from());
-          reports.take(envelope.from(), report, now);
-          if (report.equals(reports.of(envelope.from()))) {
-            erasures.hear(envelope.from(), footing);
-            repairStore.moves().take(envelope.from(), last, report);
-            repairStore.questions().take(envelope.from(), report.questions(), now);
-          }
-          news = true;
-        }
-      } else if (frame instanceof Frame.Unchanged report) {
-        if (!reports.take(envelope.from(), report, now)) {
-          post.send(envelope.from(), new Frame.Ping());
-        }
-      } else if (frame instanceof Frame.Missed) {
-        directiveSender.missedBy(envelope.from());
+      if (frame instanceof Frame.Control report) {
+        unread.add(envelope.from(), report, now);
         news = true;
+      } else if (frame instanceof Frame.Unchanged word) {
+        unread.add(envelope.from(), word, now);
       } else if (frame instanceof Frame.Ping) {
         post.address(envelope.from());
         directiveSender.askedBy(envelope.from());
-      } else if (frame instanceof Frame.Recall page) {
-        reportValidator.take(envelope.from(), Lineage.Recall.CODEC.decode(page.bytes()), now);
-        schedule();
-      } else if (frame instanceof Frame.Relayed(RelayMessage.Carried parcel)) {
-        relayStore.take(envelope.from(), parcel);
-      } else if (frame instanceof Frame.Review review) {
-        maintenance.receive(envelope.from(), ReviewMessage.CODEC.decode(review.bytes()), now);
-        news = true;
-      } else if (frame instanceof Frame.Inquiry answer) {
-        Inquiry inquiry = Inquiry.CODEC.decode(answer.bytes());
-        cascades.values().forEach(cascade -> cascade.take(envelope.from(), inquiry));
+      } else {
+        unread.read(envelope.from(), now);
+        receive(envelope.from(), frame, now);
       }
     }
+  }
+
+  private void receive(int from, Frame frame, long now) {
+    if (frame instanceof Frame.Missed) {
+      directiveSender.missedBy(from);
+      news = true;
+    } else if (frame instanceof Frame.Recall page) {
+      reportValidator.take(from, Lineage.Recall.CODEC.decode(page.bytes()), now);
+      schedule();
+    } else if (frame instanceof Frame.Relayed(RelayMessage.Carried parcel)) {
+      relayStore.take(from, parcel);
+    } else if (frame instanceof Frame.Review review) {
+      maintenance.receive(from, ReviewMessage.CODEC.decode(review.bytes()), now);
+      news = true;
+    } else if (frame instanceof Frame.Inquiry answer) {
+      Inquiry inquiry = Inquiry.CODEC.decode(answer.bytes());
+      cascades.values().forEach(cascade -> cascade.take(from, inquiry));
+    }
+  }
+
+  @Override
+  public void checkBacklogWith(LongSupplier unreadMicros) {
+    reports.listening().checkBacklogWith(unreadMicros);
   }
 
   @Override
@@ -333,8 +343,10 @@ public final class Coordinator implements Machine {
 
   @Override
   public Ready drain(long now) {
-    reports.listen(now);
-    if (Math.abs(now - steppedAt) >= pauseMicros()) {
+    reports.listening().advance(now);
+    // However long a step takes, all that had arrived before it is read before the next.
+    if (now < steppedAt || reports.listening().readThrough() - steppedAt >= pauseMicros()) {
+      unread.readAll(now);
       step(now);
     }
     reportValidator.check().stampMessages();
@@ -344,7 +356,9 @@ public final class Coordinator implements Machine {
   private long pauseMicros() {
     boolean quiet = courses.isEmpty() && !news;
     return Math.max(
-        quiet ? QUIET_STEP_MICROS : Math.max(STEP_MICROS, reports.gapMicros()),
+        quiet
+            ? QUIET_STEP_MICROS
+            : Math.max(STEP_MICROS, STEP_MICROS_PER_TOUCHED * reports.touched()),
         (quiet ? QUIET_MICROS_PER_PARTITION : STEP_MICROS_PER_PARTITION)
             * catalog.partitionCount());
   }

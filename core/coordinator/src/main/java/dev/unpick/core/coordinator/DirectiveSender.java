@@ -38,6 +38,12 @@ final class DirectiveSender {
    */
   private static final long REPEAT_BYTES_PER_MICRO = 10;
 
+  /** A repeat costs as much as any directive, so with many drafts each is repeated more rarely. */
+  private static final long REPEAT_MICROS_PER_TOUCHED = 250;
+
+  /** Partitions report no more often than this anyway while they work. */
+  private static final long SMALL_GAP_MICROS = 10_000;
+
   /** The partitions that find no room in one step are first in the next. */
   private static final long STEP_BYTES = 4 << 20;
 
@@ -66,9 +72,13 @@ final class DirectiveSender {
     /** When it was last sent, or said to be unchanged. */
     long at;
 
-    // The edition and the report with which the partition was last found to need nothing.
-    long quietUnder;
-    Version quietAfter = Version.NONE;
+    // What the partition was last found to need nothing new with.
+    long edition;
+    List<Long> seals = List.of();
+    Version report = Version.NONE;
+
+    /** It then needs nothing until its next report, or for this long since {@link #at}. */
+    long restMicros;
 
     Last(Directive directive, Lineage.Mandate mandate, long at, int bytes) {
       this.directive = directive;
@@ -97,7 +107,7 @@ final class DirectiveSender {
 
   void direct(
       RepairStore repairStore, Map<Long, RepairProgress> courses, long deployment, long now) {
-    var round = new Round(repairStore, courses.values(), deployment);
+    var round = new Round(repairStore, courses.values(), deployment, now);
     edition += round.news.equals(news) ? 0 : 1;
     news = round.news;
     List<Integer> partitions = reports.partitions();
@@ -108,20 +118,28 @@ final class DirectiveSender {
       int partition = partitions.get(turn);
       turn = (turn + 1) % partitions.size();
       Last last = sent.get(partition);
-      if (last == null || !mayPassOver(partition, last, now)) {
+      if (last == null || !mayPassOver(partition, last, round, now)) {
         room -= direct(partition, last, round, now);
       }
     }
   }
 
-  /** Most partitions have nothing to do, and a step must not make a directive for each. */
-  private boolean mayPassOver(int partition, Last last, long now) {
+  /**
+   * A step must not make a directive for each partition. One that is at work hears of the frontier
+   * no more often than it reports, and one that is not needs nothing while its report stands.
+   */
+  private boolean mayPassOver(int partition, Last last, Round round, long now) {
     Report report = reports.of(partition);
-    return last.quietUnder == edition
-        && Math.abs(now - last.at) < QUIET_MICROS
-        && report != null
-        && report.version().equals(last.quietAfter)
-        && !asking.contains(partition);
+    if (report == null || last.edition != edition) {
+      return false;
+    }
+    long since = Math.abs(now - last.at);
+    return (since < last.restMicros
+            && report.version().equals(last.report)
+            && !asking.contains(partition))
+        || (since < Math.min(round.reportGap, last.directive.reportGapMicros())
+            && last.seals.equals(round.seals)
+            && report.version().tenure() == last.report.tenure());
   }
 
   /** Returns how many bytes it has sent. */
@@ -132,33 +150,42 @@ final class DirectiveSender {
         round.directive(partition, report, new Version(mandate.stamp().tenure(), count + 1));
     boolean current = report != null && isCurrent(report, directive);
     boolean asks = asking.remove(partition);
+    boolean idle = report != null && report.drafts().stream().allMatch(Report.Progress::isIdle);
+    int bytes = 0;
     if (last == null
         || (asks && directive.answeredClock() > last.directive.answeredClock())
         || mandate.isNewsAfter(last.mandate)
-        || isNews(directive, last.directive, report)) {
-      return send(partition, directive, mandate, now);
-    }
-    if (Math.abs(now - last.at) >= pauseAfter(last, current)) {
-      if (!current
-          || !mandate.repeats(last.mandate)
-          || !directive.forBystander().equals(last.directive.forBystander())) {
-        return send(partition, directive, mandate, now);
-      }
+        || isNews(directive, last.directive, report)
+        || (isDue(last, current, idle, now)
+            && (!current
+                || !mandate.repeats(last.mandate)
+                || !directive.forBystander().equals(last.directive.forBystander())))) {
+      last = send(partition, directive, mandate, now);
+      bytes = last.bytes;
+    } else if (isDue(last, current, idle, now)) {
       last.at = now;
       post.send(partition, new Frame.Unchanged(last.directive.version(), 0, 0));
     }
-    boolean quiet = report != null && current && report.claims().isEmpty() && !mandate.lossIsOpen();
-    last.quietUnder = quiet ? edition : 0;
-    last.quietAfter = report == null ? Version.NONE : report.version();
-    return 0;
+    boolean rests =
+        report != null
+            && idle
+            && directive.drafts().stream().allMatch(it -> it.brief() == null)
+            && report.claims().isEmpty()
+            && !mandate.lossIsOpen();
+    last.edition = edition;
+    last.seals = round.seals;
+    last.report = report == null ? Version.NONE : report.version();
+    last.restMicros = rests ? pauseAfter(last, current, true) : 0;
+    return bytes;
   }
 
-  private int send(int partition, Directive directive, Lineage.Mandate mandate, long now) {
+  private Last send(int partition, Directive directive, Lineage.Mandate mandate, long now) {
     count++;
     byte[] bytes = ControlCodec.DIRECTIVE.encode(directive);
-    sent.put(partition, new Last(directive, mandate, now, bytes.length));
+    var last = new Last(directive, mandate, now, bytes.length);
+    sent.put(partition, last);
     post.send(partition, new Frame.Control(bytes, Lineage.Mandate.CODEC.encode(mandate)));
-    return bytes.length;
+    return last;
   }
 
   private static boolean isCurrent(Report report, Directive directive) {
@@ -182,12 +209,15 @@ final class DirectiveSender {
     final List<Long> awaitingResults;
     final boolean redoing;
     final Map<Integer, Long> unfinished = new HashMap<>();
-    final long reportGap = reports.updateGap();
+    final long reportGap;
+    final List<Long> seals;
 
     /** All of it that a partition with nothing to do must hear of at once. */
     final List<Object> news;
 
-    Round(RepairStore repairStore, Collection<RepairProgress> courses, long deployment) {
+    Round(RepairStore repairStore, Collection<RepairProgress> courses, long deployment, long now) {
+      reportGap = reports.updateGap(now);
+      seals = courses.stream().map(RepairProgress::seal).toList();
       this.repairStore = repairStore;
       this.courses = courses;
       this.deployment = deployment;
@@ -238,8 +268,15 @@ final class DirectiveSender {
     return own;
   }
 
-  private long pauseAfter(Last last, boolean current) {
-    long round = (long) last.bytes * reports.partitions().size() / REPEAT_BYTES_PER_MICRO;
+  private boolean isDue(Last last, boolean current, boolean idle, long now) {
+    return Math.abs(now - last.at) >= pauseAfter(last, current, idle);
+  }
+
+  private long pauseAfter(Last last, boolean current, boolean idle) {
+    long round =
+        Math.max(
+            (long) last.bytes * reports.partitions().size() / REPEAT_BYTES_PER_MICRO,
+            idle ? REPEAT_MICROS_PER_TOUCHED * reports.touched() : 0);
     return Math.clamp(round, current ? QUIET_MICROS : BUSY_MICROS, LONGEST_PAUSE_MICROS);
   }
 
@@ -292,6 +329,7 @@ final class DirectiveSender {
           || drive.wideFence() != before.wideFence()
           || drive.mayGuess() != before.mayGuess()
           || (!idle && drive.seal() != before.seal())
+          || (!idle && directive.reportGapMicros() > 2 * last.reportGapMicros() + SMALL_GAP_MICROS)
           || round(drive) != round(before)
           || (drive.brief() != null
               && (before.brief() == null

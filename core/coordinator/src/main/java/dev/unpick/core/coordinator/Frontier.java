@@ -55,26 +55,22 @@ record Frontier(Position position, Map<Integer, String> holders) {
         least.offer(Position.START, partition, "is publishing another repair");
       }
       least.offer(lowMark.apply(partition, progress), partition, why);
-      progress
-          .sent()
-          .forEach(
-              (to, sent) -> {
-                if (absent.contains(to)) {
-                  return;
-                }
-                Report.Progress receiver = reports.of(to, repair.epoch());
-                long received =
-                    receiver == null ? 0 : receiver.received().getOrDefault(partition, 0L);
-                if (received < sent.forgotten()) {
-                  least.offer(Position.START, to, "has not reported to this coordinator");
-                }
-                for (Report.Span span : sent.spans()) {
-                  least.offer(
-                      span.through() > received ? span.least() : Position.END,
-                      to,
-                      "has repair messages to take");
-                }
-              });
+      for (int to : reports.awaitedBy(partition, progress)) {
+        if (absent.contains(to)) {
+          continue;
+        }
+        Report.Sent sent = Objects.requireNonNull(progress.sent().get(to));
+        long received = reports.received(to, partition, repair.epoch());
+        if (received < sent.forgotten()) {
+          least.offer(Position.START, to, "has not reported to this coordinator");
+        }
+        for (Report.Span span : sent.spans()) {
+          least.offer(
+              span.through() > received ? span.least() : Position.END,
+              to,
+              "has repair messages to take");
+        }
+      }
     }
     return new Frontier(least.position, least.holders);
   }

@@ -35,15 +35,16 @@ final class Nodes {
   }
 
   void take(Bundle bundle, long now) {
+    long heardAt = reports.listening().at(now);
     for (Bundle.Item item : bundle.items()) {
       Whereabouts place = byPartition.computeIfAbsent(item.partition(), _ -> new Whereabouts());
       place.node = bundle.node();
-      place.seenAt = now;
+      place.seenAt = heardAt;
     }
     for (int partition : bundle.leading()) {
       Whereabouts place = byPartition.get(partition);
       if (place != null && place.node.equals(bundle.node())) {
-        place.seenAt = now;
+        place.seenAt = heardAt;
         reports.isThere(partition, now);
       }
     }
@@ -56,7 +57,7 @@ final class Nodes {
     for (Output output : ready.outputs()) {
       Whereabouts place = output instanceof Output.Send send ? byPartition.get(send.group()) : null;
       if (place != null
-          && Math.abs(now - place.seenAt) <= Reports.SILENT_MICROS
+          && reports.listening().at(now) - place.seenAt <= Reports.SILENT_MICROS
           && output instanceof Output.Send(int partition, byte[] envelope)) {
         Open bundle = open.computeIfAbsent(place.node, _ -> new Open());
         bundle.items.add(new Bundle.Item(partition, envelope));

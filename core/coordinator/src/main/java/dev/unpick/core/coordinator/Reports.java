@@ -4,7 +4,6 @@ import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.flow.Callees;
 import dev.unpick.core.link.Frame;
-import dev.unpick.core.link.NodePost;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -17,8 +16,10 @@ import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -39,7 +40,8 @@ final class Reports {
   /** One thread takes every report, and answers most with a directive. */
   private static final long GAP_MICROS_PER_BUSY_PARTITION = 100;
 
-  private static final long LONGEST_GAP_MICROS = SILENT_MICROS / 4;
+  /** Enough for 10,000 of them. Their nodes vouch for them meanwhile. */
+  private static final long LONGEST_GAP_MICROS = 1_000_000;
 
   private final Catalog catalog;
   private final StateTable<Integer, Report> stored;
@@ -49,6 +51,8 @@ final class Reports {
   /** By partition. Each step passes over them many times. */
   private final List<Line> lines = new ArrayList<>();
 
+  private final Listening listening = new Listening();
+
   private final Set<Integer> unsaved = new TreeSet<>();
 
   /** Those whose latest report is of work in hand, and would be missed if they stayed down. */
@@ -57,19 +61,23 @@ final class Reports {
   private List<Integer> partitions = List.of();
   private @Nullable Long furthestClock;
   private int lastSpeaker;
-  private long gapMicros;
+  private int touched;
   private long savedAt;
   private long allSavedAt;
   private boolean wantsAll;
   private long firstHeardAt;
-  private long listenedAt;
-  private long deafMicros;
 
   private static final class Line {
     @Nullable Report report;
 
     /** It is 0 until this leader has taken a report. */
     long heardAt;
+
+    /** When that report was taken. */
+    long changedAt;
+
+    /** By epoch, at least the peers that have not reported all that this report has sent them. */
+    final Map<Long, List<Integer>> awaited = new TreeMap<>();
   }
 
   Reports(Staging staging, Catalog catalog) {
@@ -166,22 +174,70 @@ final class Reports {
     return furthestClock;
   }
 
-  /** The least time between a partition's reports, and between the coordinator's steps. */
-  long gapMicros() {
-    return gapMicros;
+  /** How many drafts had anything in them at the last step. */
+  int touched() {
+    return touched;
   }
 
-  /** Sets the gap by how many partitions are repairing, so that a small repair does not wait. */
-  long updateGap() {
+  /**
+   * The least time between a partition's reports. It follows how many partitions are repairing, or
+   * have just been, so that a small repair does not wait.
+   */
+  long updateGap(long now) {
     int busy = 0;
+    touched = 0;
     for (Line line : lines) {
+      boolean isRecent = Math.abs(now - line.changedAt) < SILENT_MICROS;
       for (Report.Progress draft :
           line.report == null ? List.<Report.Progress>of() : line.report.drafts()) {
-        busy += draft.isIdle() || draft.tally().actions().isEmpty() ? 0 : 1;
+        if (!draft.isUntouched()) {
+          touched++;
+          busy += isRecent || !draft.isIdle() ? 1 : 0;
+        }
       }
     }
-    gapMicros = Math.min(busy * GAP_MICROS_PER_BUSY_PARTITION, LONGEST_GAP_MICROS);
-    return gapMicros;
+    return Math.min(busy * GAP_MICROS_PER_BUSY_PARTITION, LONGEST_GAP_MICROS);
+  }
+
+  /** The last packet that one partition has reported from another. */
+  long received(int partition, int from, long epoch) {
+    Report.Progress progress = of(partition, epoch);
+    return progress == null ? 0 : progress.received().getOrDefault(from, 0L);
+  }
+
+  /**
+   * The peers that have not reported all that a partition has sent them. One that has is not looked
+   * at again until the sender reports, or some count falls.
+   */
+  List<Integer> awaitedBy(int partition, Report.Progress progress) {
+    if (progress.sent().isEmpty()) {
+      return List.of();
+    }
+    List<Integer> peers =
+        line(partition)
+            .awaited
+            .computeIfAbsent(progress.epoch(), _ -> new ArrayList<>(progress.sent().keySet()));
+    peers.removeIf(
+        to ->
+            received(to, partition, progress.epoch())
+                >= Objects.requireNonNull(progress.sent().get(to)).last());
+    return peers;
+  }
+
+  /** A partition that has lost history may have received less than it had said. */
+  private void awaitAgain(Report last, Report next) {
+    for (Report.Progress before : last.drafts()) {
+      Report.Progress after = next.progress(before.epoch());
+      Map<Integer, Long> counts = after == null ? Map.of() : after.received();
+      before
+          .received()
+          .forEach(
+              (sender, count) -> {
+                if (counts.getOrDefault(sender, 0L) < count) {
+                  line(sender).awaited.remove(before.epoch());
+                }
+              });
+    }
   }
 
   /** Those with which a partition has exchanged packets of an open repair. */
@@ -195,32 +251,23 @@ final class Reports {
     return peers;
   }
 
-  boolean isSilent(int partition, long now) {
-    return now - deafMicros - line(partition).heardAt > SILENT_MICROS;
+  Listening listening() {
+    return listening;
   }
 
-  /**
-   * Call it in each turn. Nobody is silent for the time in which this leader did not run, and a
-   * clock that is set back takes no silence away.
-   */
-  void listen(long now) {
-    if (listenedAt != 0 && now - listenedAt > NodePost.BEAT_MICROS) {
-      deafMicros += now - listenedAt - NodePost.BEAT_MICROS / 2;
-    } else if (now < listenedAt) {
-      deafMicros -= listenedAt - now;
-    }
-    listenedAt = now;
+  boolean isSilent(int partition, long now) {
+    return listening.at(now) - line(partition).heardAt > SILENT_MICROS;
   }
 
   /** A node says that it leads a partition, whose report may be late. */
   void isThere(int partition, long now) {
     Line line = line(partition);
-    line.heardAt = line.heardAt == 0 ? 0 : now - deafMicros;
+    line.heardAt = line.heardAt == 0 ? 0 : listening.at(now);
   }
 
   /** The silent partitions, once this leader has listened for long enough to tell. */
   Set<Integer> absent(long now) {
-    return firstHeardAt == 0 || Math.abs(now - firstHeardAt) <= SILENT_MICROS
+    return firstHeardAt == 0 || listening.at(now) - firstHeardAt <= SILENT_MICROS
         ? Set.of()
         : new TreeSet<>(partitions().stream().filter(it -> isSilent(it, now)).toList());
   }
@@ -236,8 +283,13 @@ final class Reports {
       line(partition).report = report;
       lastSpeaker = Math.max(lastSpeaker, partition);
       furthestClock = null;
-      line(partition).heardAt = now - deafMicros;
-      firstHeardAt = firstHeardAt == 0 ? now : firstHeardAt;
+      line(partition).heardAt = listening.at(now);
+      line(partition).changedAt = now;
+      line(partition).awaited.clear();
+      if (last != null) {
+        awaitAgain(last, report);
+      }
+      firstHeardAt = firstHeardAt == 0 ? listening.at(now) : firstHeardAt;
       if (report.callees() != null && !report.callees().equals(callees(partition))) {
         callees.put(partition, report.callees());
       }
@@ -290,9 +342,13 @@ final class Reports {
     }
   }
 
-  /** What the next leader will know of a partition. Asking has all reports stored now and then. */
-  Report.@Nullable Progress lasting(int partition, long epoch) {
+  /** While it is called in each step, all reports are stored now and then. */
+  void storeAll() {
     wantsAll = true;
+  }
+
+  /** What the next leader will know of a partition. */
+  Report.@Nullable Progress lasting(int partition, long epoch) {
     Report report = stored.get(partition);
     return report == null ? null : report.progress(epoch);
   }

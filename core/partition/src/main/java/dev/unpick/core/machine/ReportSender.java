@@ -25,7 +25,10 @@ final class ReportSender {
   private long gapMicros;
   private long sentAt;
   private boolean news = true;
-  private boolean busy;
+  private boolean touched;
+
+  /** The last report waits for something of the coordinator, and so is repeated whole. */
+  private boolean asks;
 
   private record Sent(Report report, Lineage.Footing footing) {}
 
@@ -59,7 +62,7 @@ final class ReportSender {
     if (repairs.isBounding()) {
       return BOUNDING_MICROS;
     }
-    return busy || gate.awaitsAnswer() ? BUSY_MICROS : QUIET_MICROS;
+    return touched || asks || gate.awaitsAnswer() ? BUSY_MICROS : QUIET_MICROS;
   }
 
   void send(Report report, Lineage.Footing footing, long now) {
@@ -70,16 +73,13 @@ final class ReportSender {
     gate.reported();
     sentAt = now;
     news = false;
-    busy =
-        report.unanswered() > 0
-            || !report.followUps().isEmpty()
-            || report.survey() != null
-            || !report.drafts().stream().allMatch(Report.Progress::isUntouched);
+    asks = report.unanswered() > 0 || !report.followUps().isEmpty() || report.survey() != null;
+    touched = !report.drafts().stream().allMatch(Report.Progress::isUntouched);
   }
 
   private Frame frameOf(Report report, Lineage.Footing footing) {
     if (last != null
-        && !(news || busy || gate.awaitsAnswer())
+        && !(news || asks || gate.awaitsAnswer())
         && report.repeats(last.report)
         && footing.equals(last.footing)) {
       last = new Sent(last.report.at(report.clock(), report.pinClock()), footing);

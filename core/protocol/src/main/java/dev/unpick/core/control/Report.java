@@ -180,6 +180,11 @@ public record Report(
 
   /** The packets to one peer after the {@code forgotten} ones, which the peer has reported. */
   public record Sent(long forgotten, List<Span> spans) {
+    /** The number of the last packet. */
+    public long last() {
+      return spans.isEmpty() ? forgotten : spans.getLast().through();
+    }
+
     /** The least position in those to some peers, or the end. */
     public static Position least(Map<Integer, Sent> sent, Set<Integer> peers) {
       return peers.stream()

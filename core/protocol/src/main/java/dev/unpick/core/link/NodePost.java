@@ -1,6 +1,7 @@
 package dev.unpick.core.link;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,7 +35,11 @@ public final class NodePost {
   private final String node;
   private final Host host;
   private final Map<Integer, Long> spokeAt = new TreeMap<>();
-  private List<Bundle.Item> waiting = new ArrayList<>();
+  private final List<Bundle.Item> waiting = new ArrayList<>();
+
+  /** By partition, where its last message waits, if that only says that nothing has changed. */
+  private final Map<Integer, Integer> replaceable = new HashMap<>();
+
   private long waitingBytes;
   private boolean hasNews;
   private long sentAt;
@@ -49,9 +54,20 @@ public final class NodePost {
   }
 
   public void add(int partition, byte[] envelope) {
-    waiting.add(new Bundle.Item(partition, envelope));
+    var item = new Bundle.Item(partition, envelope);
+    Integer place = replaceable.remove(partition);
+    if (place == null) {
+      place = waiting.size();
+      waiting.add(item);
+    } else {
+      waitingBytes -= waiting.set(place, item).envelope().length;
+    }
     waitingBytes += envelope.length;
-    hasNews = hasNews || !canWait(envelope);
+    if (canWait(envelope)) {
+      replaceable.put(partition, place);
+    } else {
+      hasNews = true;
+    }
     spokeAt.put(partition, host.micros());
     sendIfDue();
   }
@@ -91,8 +107,9 @@ public final class NodePost {
       spokeAt.values().removeIf(at -> now - at > STUCK_MICROS);
       leading = spokeAt.keySet().stream().filter(host::leads).toList();
     }
-    var bundle = new Bundle(node, leading, waiting);
-    waiting = new ArrayList<>();
+    var bundle = new Bundle(node, leading, List.copyOf(waiting));
+    waiting.clear();
+    replaceable.clear();
     waitingBytes = 0;
     hasNews = false;
     sentAt = now;

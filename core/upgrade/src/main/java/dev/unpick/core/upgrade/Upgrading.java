@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,11 @@ final class Upgrading implements Machine {
   @Override
   public void gossipWith(GossipPeers peers) {
     briefing.add(next -> next.gossipWith(peers));
+  }
+
+  @Override
+  public void checkBacklogWith(LongSupplier unreadMicros) {
+    briefing.add(next -> next.checkBacklogWith(unreadMicros));
   }
 
   @Override
