@@ -93,6 +93,7 @@ final class LeaderShares {
   private int thirds = Capacity.FULL;
   private long round;
   private long gainedIn;
+  private long slowedIn;
 
   LeaderShares(String self) {
     this.self = self;
@@ -106,6 +107,7 @@ final class LeaderShares {
       List<Led> led, int preferredBy, int capacity, Map<String, Fellow> heard) {
     round++;
     due = preferredBy;
+    slowedIn = capacity < thirds ? round : slowedIn;
     thirds = capacity;
     fellows = Map.copyOf(heard);
     follow(led);
@@ -168,8 +170,9 @@ final class LeaderShares {
       return;
     }
     taker.wantedRounds++;
-    // The fellow may be gaining leaders too, and has not said so yet.
-    if (round - gainedIn < NEWS_ROUNDS - 1 && taker.wantedRounds < FIT_ROUNDS) {
+    // The fellow may have slowed down or gained leaders too, and not have said so yet.
+    if (round - slowedIn < NEWS_ROUNDS - 1
+        || (round - gainedIn < NEWS_ROUNDS - 1 && taker.wantedRounds < FIT_ROUNDS)) {
       return;
     }
     int offered = 0;

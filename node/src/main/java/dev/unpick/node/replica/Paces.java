@@ -50,7 +50,10 @@ final class Paces {
    * A machine's speed beside its quickest fellow's, in hundredths, up to which it leads none, one
    * and two thirds of its share. A quarter of a machine goes on what it does as a follower.
    */
-  private static final int[] SPEED_STEPS = {25, 55, 75};
+  private static final int[] SPEED_STEPS = {40, 60, 75};
+
+  /** While a fellow is down, the others have more need of a slow machine. */
+  private static final int[] SPEED_STEPS_IN_NEED = {25, 60, 75};
 
   /** A write time of 0 is unknown, and so is a granted share of 0. */
   private record Pace(
@@ -115,7 +118,10 @@ final class Paces {
     long own = writeNanos;
     Predicate<Pace> isQuicker = it -> it.writeNanos > 0 && it.writeNanos * SLOW_DISK_TIMES <= own;
     boolean hasSlowDisk = hasSlowLog || (own >= SLOW_WRITE_NANOS && areMost(isQuicker));
-    Sign sign = hasSlowDisk ? Sign.SICK : areMost(Pace::quick) ? paused : Sign.WELL;
+    // What the host takes says better than the pauses that it causes how much is left.
+    boolean isPausedByHost = paused != Sign.WELL && steal.explainsPauses();
+    Sign sign =
+        hasSlowDisk ? Sign.SICK : !isPausedByHost && areMost(Pace::quick) ? paused : Sign.WELL;
     if (sign == Sign.SICK && !hasSlowDisk && lacksFellows) {
       sign = Sign.SLOW; // It may only have taken over too many.
     }
@@ -123,9 +129,9 @@ final class Paces {
         && fellows.values().stream().noneMatch(it -> it.standing.thirds() == Capacity.FULL)) {
       capacity.holdOn();
     }
-    int granted = grantedThirds();
+    int granted = grantedThirds(lacksFellows ? SPEED_STEPS_IN_NEED : SPEED_STEPS);
     int before = capacity.thirds();
-    capacity.judge(sign, granted, steal.isShort());
+    capacity.judge(sign, granted, steal.isShort() || isPausedByHost);
     if (capacity.thirds() != before) {
       LOG.info(
           "This node can carry {} thirds of its share of leaders. Pauses: {}. Its disk is {}, and"
@@ -144,11 +150,11 @@ final class Paces {
     }
   }
 
-  private int grantedThirds() {
+  private int grantedThirds(int[] steps) {
     int own = steal.grantedPercent();
     int best = fellows.values().stream().mapToInt(Pace::grantedPercent).max().orElse(0);
     int thirds = Capacity.FULL;
-    while (own > 0 && thirds > 0 && 100 * own <= SPEED_STEPS[thirds - 1] * best) {
+    while (own > 0 && thirds > 0 && 100 * own <= steps[thirds - 1] * best) {
       thirds--;
     }
     return thirds;

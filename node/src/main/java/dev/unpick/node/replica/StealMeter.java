@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 
 /**
- * Measures what a virtual machine's host withholds of the CPU time that it wants. That comes in
+ * Measures what a virtual machine's host withholds of the CPU time that it wants. That may come in
  * slices too short for the {@link PauseMeter}. The share does not fall when the node has less to
  * do, so it does not take back leaders that it cannot carry. Only Linux tells.
  */
@@ -26,9 +26,13 @@ final class StealMeter {
   /** A machine that wants less of its time than this is not short of any, whatever it loses. */
   private static final double SHORT_FROM = 0.75;
 
+  /** Some hosts take this much in slices that are long enough to be pauses. */
+  private static final double PAUSING_SHARE = 0.15;
+
   private long[] last = {};
   private volatile double share;
   private volatile boolean isShort;
+  private volatile boolean explainsPauses;
 
   /** Once a second, from one thread. */
   void measure() {
@@ -53,6 +57,7 @@ final class StealMeter {
       double stolen =
           wanted <= LEAST_WANTED * all ? 0 : (double) (now[STEAL] - last[STEAL]) / wanted;
       share = Double.isNaN(share) ? stolen : share + (stolen - share) / SMOOTHING;
+      explainsPauses = Math.max(stolen, share) >= PAUSING_SHARE;
       isShort = wanted >= SHORT_FROM * all;
     } else {
       share = Double.NaN; // Or a node that has just started would pass for quick on any host.
@@ -63,6 +68,11 @@ final class StealMeter {
   /** Whether the machine had little time to spare in the last second. */
   boolean isShort() {
     return isShort;
+  }
+
+  /** Whether the host has lately taken enough for the node's pauses to be its doing. */
+  boolean explainsPauses() {
+    return explainsPauses;
   }
 
   /** How many hundredths it gets of the time that it wants, or 0 if that is not known yet. */

@@ -53,12 +53,27 @@ class LeadersSettleTest {
     assertThat(model.run(300)).isZero();
   }
 
+  /** As one did in a run on virtual machines, whether it led anything or not. */
+  @Test
+  void alsoIfItsHostTakesTheTimeInLongSlices() {
+    var random = new Random(seed);
+    first.steal = () -> 0.3 + 0.3 * random.nextDouble();
+    first.paused = _ -> 0.25 + 0.2 * random.nextDouble();
+    assertThat(model.run(300)).isLessThanOrEqualTo(55);
+    assertThat(first.leads()).isBetween(30, 45);
+
+    model.load = Load.PRESSED;
+    model.machine(1).kill();
+    model.run(10);
+    assertThat(first.leads()).isBetween(55, 70);
+  }
+
   @Test
   void twoSlowMachinesDoNotGiveEverythingToTheThird() {
     first.steal = () -> 0.5;
     model.machine(1).steal = () -> 0.5;
     model.load = Load.PRESSED;
-    assertThat(model.run(300)).isLessThanOrEqualTo(100);
+    assertThat(model.run(300)).isLessThanOrEqualTo(80);
     assertThat(model.machine(2).leads()).isBetween(135, 155);
   }
 
