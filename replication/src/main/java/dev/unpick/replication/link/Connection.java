@@ -10,6 +10,8 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +25,12 @@ final class Connection implements Cork.Flushable {
   /** Until a peer has proved itself, it cannot make this node allocate more than this. */
   private static final int MAX_HANDSHAKE_BYTES = 1024;
 
-  private static final int WRITE_BYTES = 64 << 10;
-
   /** After this many the event loop goes on, so that a large frame holds nobody up. */
   private static final int WRITES_IN_A_ROW = 8;
+
+  /** A node that starts meets hundreds of handshakes, which must not hold up its open links. */
+  private static final Executor HANDSHAKES =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("handshakes").daemon().factory());
 
   private final EventLoop loop;
   private final CommitClock commitClock;
@@ -47,7 +51,7 @@ final class Connection implements Cork.Flushable {
 
   // These belong to the thread that is writing.
   private final Queue<ByteBuffer> taken = new ArrayDeque<>();
-  private final ByteBuffer leaving = ByteBuffer.allocate(WRITE_BYTES).flip();
+  private @Nullable ByteBuffer halfWritten;
 
   private final AtomicLong queuedBytes = new AtomicLong();
 
@@ -83,7 +87,7 @@ final class Connection implements Cork.Flushable {
     try {
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-      tls = security == null ? null : new Tls(security.latest(), dialed);
+      tls = security == null ? null : new Tls(security.latest(), dialed, loop.buffers, this::compute);
       key = loop.register(channel, SelectionKey.OP_READ, this::ready);
     } catch (IOException e) {
       channel.close();
@@ -205,17 +209,20 @@ final class Connection implements Cork.Flushable {
   private void writeSome() throws IOException {
     for (int writes = 1; ; writes++) {
       takeFrames();
-      if (!leaving.hasRemaining()) {
-        gather();
-      }
+      ByteBuffer leaving = halfWritten == null ? gather() : halfWritten;
       // Frames that wait for the TLS handshake give nothing to write.
       boolean more = leaving.hasRemaining() && !taken.isEmpty();
       if (leaving.hasRemaining()) {
         channel.write(leaving);
       }
+      boolean isFull = leaving.hasRemaining();
+      halfWritten = isFull ? leaving : null;
+      if (!isFull) {
+        loop.buffers.giveBack(leaving);
+      }
       synchronized (this) {
-        more |= leaving.hasRemaining() || flushAgain || !frames.isEmpty();
-        if (!more || leaving.hasRemaining() || writes == WRITES_IN_A_ROW) {
+        more |= isFull || flushAgain || !frames.isEmpty();
+        if (!more || isFull || writes == WRITES_IN_A_ROW) {
           writing = false;
           awaitRoom(more);
           return;
@@ -238,31 +245,49 @@ final class Connection implements Cork.Flushable {
     }
   }
 
-  private void gather() throws IOException {
-    leaving.clear();
-    try {
-      if (tls != null) {
-        queuedBytes.addAndGet(-tls.seal(taken, leaving));
-        return;
-      }
-      for (ByteBuffer frame; leaving.hasRemaining() && (frame = taken.peek()) != null; ) {
-        int count = Math.min(frame.remaining(), leaving.remaining());
-        leaving.put(frame.array(), frame.arrayOffset() + frame.position(), count);
-        if (!frame.position(frame.position() + count).hasRemaining()) {
-          taken.remove();
-        }
-      }
-      queuedBytes.addAndGet(-leaving.position());
-    } finally {
-      leaving.flip();
+  private ByteBuffer gather() throws IOException {
+    ByteBuffer leaving = loop.buffers.borrow();
+    if (tls != null) {
+      queuedBytes.addAndGet(-tls.seal(taken, leaving));
+      return leaving.flip();
     }
+    for (ByteBuffer frame; leaving.hasRemaining() && (frame = taken.peek()) != null; ) {
+      int count = Math.min(frame.remaining(), leaving.remaining());
+      leaving.put(frame.array(), frame.arrayOffset() + frame.position(), count);
+      if (!frame.position(frame.position() + count).hasRemaining()) {
+        taken.remove();
+      }
+    }
+    queuedBytes.addAndGet(-leaving.position());
+    return leaving.flip();
+  }
+
+  /** Does a handshake's arithmetic, unless the peer has given up meanwhile, and then goes on. */
+  private void compute(Runnable arithmetic) {
+    HANDSHAKES.execute(
+        () -> {
+          if (!closed) {
+            arithmetic.run();
+            loop.execute(
+                () -> {
+                  flush();
+                  read();
+                });
+          }
+        });
   }
 
   private void ready() {
     if (!closed && key.isWritable()) {
       flush();
     }
-    if (closed || !key.isReadable()) {
+    if (!closed && key.isReadable()) {
+      read();
+    }
+  }
+
+  private void read() {
+    if (closed) {
       return;
     }
     try {

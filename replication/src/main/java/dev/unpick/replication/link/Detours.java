@@ -49,6 +49,7 @@ public final class Detours {
     volatile boolean wanted;
     int idleProbes;
     int turn;
+    boolean isTrying;
   }
 
   public Detours(Links links) {
@@ -120,12 +121,15 @@ public final class Detours {
             .request(peer, Lane.DETOURS, PING, PROBE_TIMEOUT)
             .thenRun(() -> searches.remove(peer, search));
     String via = search.via;
-    String tried = via != null ? via : nextCandidate(peer, search);
+    // Each new way costs two handshakes, and slow answers may come of too many of those.
+    String tried = via != null || search.isTrying ? via : nextCandidate(peer, search);
     if (tried != null) {
+      search.isTrying = true;
       var _ =
           requestVia(tried, peer, Lane.DETOURS, PING, PROBE_TIMEOUT)
               .whenComplete(
                   (_, failure) -> {
+                    search.isTrying = false;
                     if (failure == null && search.via == null) {
                       search.via = tried;
                     } else if (failure != null && tried.equals(search.via)) {

@@ -25,6 +25,8 @@ final class EventLoop {
 
   private record Timer(long dueNanos, Runnable task) {}
 
+  final Buffers buffers = new Buffers();
+
   private final long originNanos = System.nanoTime();
   private final Selector selector = Selector.open();
   private final Thread thread = Thread.ofPlatform().name("links").daemon().unstarted(this::run);

@@ -18,7 +18,6 @@ final class Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
 
   private static final int MAX_STRANGERS = 2048;
-  private static final int HANDSHAKE_SWEEPS = 20;
 
   /** A peer that leaves this much of its responses unread is cut off. */
   private static final long MAX_UNREAD_BYTES = 2L * Links.MAX_BODY_BYTES;
@@ -76,7 +75,7 @@ final class Listener {
     arrivals.sweep();
     warnedThisSweep = false;
     for (Inbound stranger : List.copyOf(strangers)) {
-      if (++stranger.sweeps > HANDSHAKE_SWEEPS) {
+      if (++stranger.sweeps > Outbound.MOST_HANDSHAKE_SWEEPS) {
         stranger.connection.close("it did not finish the handshake");
       }
     }

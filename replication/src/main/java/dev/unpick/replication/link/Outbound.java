@@ -36,6 +36,14 @@ final class Outbound {
   private static final int PING_AFTER_SWEEPS = 2;
   private static final int CLOSE_AFTER_SWEEPS = 12;
 
+  /**
+   * A peer that accepts a connection and says nothing is busy, and dialing again gives it more to
+   * do. So each handshake that is given up doubles the wait for the next, up to this.
+   */
+  static final int MOST_HANDSHAKE_SWEEPS = 8 * CLOSE_AFTER_SWEEPS;
+
+  private static final String SILENT = "it has gone silent";
+
   private record Pending(Links.Reply reply, long deadlineNanos) {}
 
   private final String peer;
@@ -51,6 +59,7 @@ final class Outbound {
   private boolean proved;
   private boolean owedAnswer;
   private int silentSweeps;
+  private int handshakeSweeps = CLOSE_AFTER_SWEEPS;
   private long redialAtNanos = System.nanoTime();
   private String lastFailure = "";
 
@@ -100,9 +109,30 @@ final class Outbound {
 
   void sweep(Consumer<String> heard) {
     takeExpired().forEach(this::timeOut);
-    if (hasGoneSilent(heard)) {
-      close("it has gone silent");
+    if (!hasGoneSilent(heard)) {
+      return;
     }
+    if (awaitsHandshake()) {
+      takeAll().forEach(it -> it.reply().failed(new LinkException(peer + ": " + SILENT, false)));
+    } else {
+      close(SILENT);
+    }
+  }
+
+  private synchronized boolean awaitsHandshake() {
+    if (!proved && silentSweeps >= handshakeSweeps) {
+      handshakeSweeps = Math.min(2 * handshakeSweeps, MOST_HANDSHAKE_SWEEPS);
+      return false;
+    }
+    return !proved;
+  }
+
+  /** Gives up all that waits to be sent or answered. */
+  private synchronized List<Pending> takeAll() {
+    List<Pending> lost = List.copyOf(pending.values());
+    pending.clear();
+    clearBacklog();
+    return lost;
   }
 
   void close(String reason) {
@@ -166,6 +196,7 @@ final class Outbound {
 
   private synchronized void trust(Connection opened) {
     proved = true;
+    handshakeSweeps = CLOSE_AFTER_SWEEPS;
     lastFailure = "";
     opened.whenHeard(() -> pulse.heard(peer));
     opened.trust(this::receive);
@@ -214,9 +245,7 @@ final class Outbound {
         LOG.info("No link to {}: {}", peer, reason);
       }
       failure = new LinkException(peer + ": " + reason, proved);
-      lost = List.copyOf(pending.values());
-      pending.clear();
-      clearBacklog();
+      lost = takeAll();
       connection = null;
       dialing = false;
       proved = false;

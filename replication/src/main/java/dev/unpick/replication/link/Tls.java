@@ -6,6 +6,8 @@ import java.nio.channels.SocketChannel;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -19,15 +21,24 @@ import javax.net.ssl.SSLException;
  */
 final class Tls {
   static final String PROTOCOL = "TLSv1.3";
-  private static final int READ_BYTES = 64 << 10;
 
   /** Sealing or opening a record costs more than a small frame's bytes do. */
   private static final int FRAMES_PER_RECORD = 64;
 
   private final SSLEngine engine;
-  private final ByteBuffer arrived = ByteBuffer.allocate(READ_BYTES);
+  private final Buffers buffers;
+  private final Executor computer;
+  private @Nullable ByteBuffer unopened;
 
-  Tls(SSLContext context, boolean dialed) throws SSLException {
+  /** While the handshake's arithmetic runs, a call of the engine would block. */
+  private volatile boolean computing;
+
+  /**
+   * @param computer runs the handshake's arithmetic, and then has the connection seal and open again
+   */
+  Tls(SSLContext context, boolean dialed, Buffers buffers, Executor computer) throws SSLException {
+    this.buffers = buffers;
+    this.computer = computer;
     engine = context.createSSLEngine();
     engine.setEnabledProtocols(new String[] {PROTOCOL});
     engine.setUseClientMode(dialed);
@@ -42,7 +53,7 @@ final class Tls {
    */
   int seal(Queue<ByteBuffer> frames, ByteBuffer sealed) throws SSLException {
     int taken = 0;
-    while (runTasks() == HandshakeStatus.NEED_WRAP || !frames.isEmpty()) {
+    while (!computing && (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP || !frames.isEmpty())) {
       SSLEngineResult result = engine.wrap(firstOf(frames), sealed);
       taken += result.bytesConsumed();
       while (!frames.isEmpty() && !frames.element().hasRemaining()) {
@@ -64,16 +75,23 @@ final class Tls {
 
   /** Reads and opens whole records. The buffer must be larger than one read. */
   int open(SocketChannel channel, ByteBuffer plain, Runnable flush) throws IOException {
+    ByteBuffer arrived = unopened == null ? buffers.borrow() : unopened;
+    if (!arrived.hasRemaining()) {
+      throw new SSLException("it sent more than a handshake needs");
+    }
     int count = channel.read(arrived);
     arrived.flip();
     try {
-      for (boolean more = true; more && arrived.hasRemaining(); ) {
+      for (boolean more = true; more && !computing && arrived.hasRemaining(); ) {
         SSLEngineResult result = engine.unwrap(arrived, plain);
         if (result.getStatus() == Status.CLOSED) {
           return -1;
         }
         more = result.getStatus() == Status.OK && result.bytesConsumed() > 0;
-        if (result.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
+        if (result.getHandshakeStatus() == HandshakeStatus.NEED_TASK) {
+          computing = true;
+          computer.execute(this::runTasks);
+        } else if (result.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
           flush.run();
         }
       }
@@ -82,14 +100,17 @@ final class Tls {
       flush.run();
       throw e;
     }
-    arrived.compact();
+    unopened = arrived.hasRemaining() ? arrived.compact() : null;
+    if (unopened == null) {
+      buffers.giveBack(arrived);
+    }
     return count;
   }
 
-  private HandshakeStatus runTasks() {
+  private void runTasks() {
     for (Runnable task; (task = engine.getDelegatedTask()) != null; ) {
       task.run();
     }
-    return engine.getHandshakeStatus();
+    computing = false;
   }
 }

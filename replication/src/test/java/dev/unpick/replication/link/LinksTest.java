@@ -281,6 +281,54 @@ class LinksTest {
   }
 
   @Test
+  void aPeerThatIsTooBusyToGreetInTimeIsLinkedAllTheSame() throws Exception {
+    LinkConfig.Tls tls = certificate("trusted");
+    var door = new Address("127.0.0.1", Ports.reserve());
+    var own = new Address("127.0.0.1", Ports.reserve());
+    try (var _ = echo(tls);
+        var slow = new ServerSocket(door.port(), 8, InetAddress.getByName(door.host()));
+        Links client =
+            Links.open(
+                new LinkConfig("client", own, Map.of("server", door), "secret", tls),
+                clientClock)) {
+      var answered = new CompletableFuture<byte[]>();
+      Thread asker =
+          Thread.startVirtualThread(
+              () -> {
+                while (!Thread.interrupted() && !answered.isDone()) {
+                  ask(client, "server", HELLO).thenApply(answered::complete).exceptionally(_ -> false).join();
+                }
+              });
+      try {
+        for (int dials = 1; !answered.isDone(); dials++) {
+          assertThat(dials).isLessThanOrEqualTo(4);
+          try (Socket dialed = slow.accept()) {
+            Thread.sleep(4000);
+            try (var onward = new Socket(address.host(), address.port())) {
+              CompletableFuture.anyOf(answered, pipe(dialed, onward), pipe(onward, dialed)).join();
+            }
+          }
+        }
+      } finally {
+        asker.interrupt();
+      }
+      assertThat(answered.join()).isEqualTo(HELLO);
+    }
+  }
+
+  private static CompletableFuture<Void> pipe(Socket from, Socket to) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            from.getInputStream().transferTo(to.getOutputStream());
+          } catch (IOException _) {
+            // Either end has closed.
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  @Test
   void aTakenPortIsNamed() throws IOException {
     try (var _ = echo(null)) {
       assertThatThrownBy(() -> echo(null)).hasMessageContaining(address.toString());
