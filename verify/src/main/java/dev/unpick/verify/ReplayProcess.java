@@ -6,8 +6,6 @@ import dev.unpick.model.Json;
 import dev.unpick.node.config.ProcessLocale;
 import dev.unpick.node.services.Fuel;
 import dev.unpick.oracle.Oracle;
-import dev.unpick.oracle.Scratch;
-import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.RocksLibrary;
 import dev.unpick.storage.error.StoreException;
 import java.io.BufferedReader;
@@ -21,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -42,7 +39,6 @@ record ReplayProcess(
     boolean whole,
     List<DatabaseCheck> databases) {
   private static final int HEAP_PER_REPLAY_BYTE = 2;
-  private static final int MOST_SCRATCH_STORES = 8;
 
   /** Tells its messages from whatever else it prints. */
   private static final String MARK = "unpick-replay ";
@@ -113,19 +109,7 @@ record ReplayProcess(
   }
 
   private Verification judge(LocalCut cut, @Nullable ClusterCopy earlier) {
-    Runtime runtime = Runtime.getRuntime();
-    int count = Math.min(runtime.availableProcessors(), MOST_SCRATCH_STORES);
-    var opened = new ConcurrentHashMap<Integer, DiskStore>();
-    var scratch =
-        new Scratch(
-            runtime.maxMemory() / HEAP_PER_REPLAY_BYTE,
-            count,
-            number ->
-                opened.computeIfAbsent(
-                    number,
-                    _ ->
-                        DiskStore.open(
-                            folder.resolve("scratch-" + number), LocalCut.storeOptions(count))));
+    var disk = new DiskScratch(folder, Runtime.getRuntime().maxMemory() / HEAP_PER_REPLAY_BYTE);
     ThreadFactory metered = task -> Fuel.thread("verify", task);
     var verifier = new RepairVerifier(cut.copy(), repair, earlier).withDatabases(databases);
     if (whole) {
@@ -134,7 +118,7 @@ record ReplayProcess(
     Oracle oracle =
         verifier
             .oracle()
-            .within(scratch)
+            .within(disk.scratch())
             .metered(metered, Fuel::refill)
             .onFirstErrors(
                 _ ->
@@ -143,7 +127,7 @@ record ReplayProcess(
                             "Something looks wrong. Replaying again, in serial order",
                             null,
                             null)));
-    try {
+    try (disk) {
       return CompletableFuture.supplyAsync(
               () -> verifier.verify(oracle), task -> metered.newThread(task).start())
           .join();
@@ -152,8 +136,6 @@ record ReplayProcess(
         throw new VerifyException("History cannot be replayed: " + e.getCause().getMessage(), e);
       }
       throw e;
-    } finally {
-      opened.values().forEach(DiskStore::close);
     }
   }
 }

@@ -87,7 +87,8 @@ final class Connection implements Cork.Flushable {
     try {
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-      tls = security == null ? null : new Tls(security.latest(), dialed, loop.buffers, this::compute);
+      tls =
+          security == null ? null : new Tls(security.latest(), dialed, loop.buffers, this::compute);
       key = loop.register(channel, SelectionKey.OP_READ, this::ready);
     } catch (IOException e) {
       channel.close();

@@ -7,13 +7,13 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual TLS on one connection. One thread may seal while another opens. The links' own handshake
@@ -34,7 +34,8 @@ final class Tls {
   private volatile boolean computing;
 
   /**
-   * @param computer runs the handshake's arithmetic, and then has the connection seal and open again
+   * @param computer runs the handshake's arithmetic, and then has the connection seal and open
+   *     again
    */
   Tls(SSLContext context, boolean dialed, Buffers buffers, Executor computer) throws SSLException {
     this.buffers = buffers;
@@ -53,7 +54,8 @@ final class Tls {
    */
   int seal(Queue<ByteBuffer> frames, ByteBuffer sealed) throws SSLException {
     int taken = 0;
-    while (!computing && (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP || !frames.isEmpty())) {
+    while (!computing
+        && (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP || !frames.isEmpty())) {
       SSLEngineResult result = engine.wrap(firstOf(frames), sealed);
       taken += result.bytesConsumed();
       while (!frames.isEmpty() && !frames.element().hasRemaining()) {

@@ -296,7 +296,10 @@ class LinksTest {
           Thread.startVirtualThread(
               () -> {
                 while (!Thread.interrupted() && !answered.isDone()) {
-                  ask(client, "server", HELLO).thenApply(answered::complete).exceptionally(_ -> false).join();
+                  ask(client, "server", HELLO)
+                      .thenApply(answered::complete)
+                      .exceptionally(_ -> false)
+                      .join();
                 }
               });
       try {
