@@ -14,7 +14,7 @@ A request's calls, results and postings can run long after it: a partition is do
 |---|---|---|
 | Before the order | The erasure, still to come | Runs as usual, and is deleted with the rest |
 | Before the order | The erasure, done | Is recorded as erased. It finds its key empty, and its writes are dropped, also in every replay. Its calls go on, so others' totals come out right |
-| After the order | A partition that has yet to delete the key | Waits |
+| After the order | A partition that has yet to delete the key | Waits. So does a call that a repair adds, which is [placed behind the erasure](bugs/N5407-added-call-of-a-new-life-is-erased.md) |
 | After the order | A partition that has not heard of it | Waits if its request's own key had been erased, or that partition has just lost history |
 | After the order | The erasure, done | Is ordinary |
 
@@ -52,8 +52,6 @@ Running the others could bring her back unseen, and erasing them loses an acknow
 Without word from the coordinator, nothing can order a request against an erasure that it has not heard of. So a partition that has had none for 2.5 s, or has just had such a gap, adds its clock value to the era, and `erased` waits that long for one that has just fallen silent. The request is then earlier only if that clock says so too.
 
 ## Left
-
-- A call that a repair adds to a later request can get a position before the erasure, which then deletes its writes (N5407).
 
 - Out of touch *and* with a wrong clock, a request within that error of an order can land on the wrong side.
 - If a key is erased only in a service that is down, a new call that runs there before the order arrives is deleted by it. The state is still `erasing` then.

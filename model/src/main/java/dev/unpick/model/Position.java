@@ -180,6 +180,14 @@ public record Position(long clock, int issuer, String suffix) implements Compara
     return new Position(clock, issuer, "").child(index, index, null);
   }
 
+  /**
+   * For a live action: the predecessor of a call that must also follow its {@linkplain #nextChild
+   * row of places}. That call still precedes every later live action.
+   */
+  public Position pastChildren() {
+    return before(clock + 1);
+  }
+
   /** The least position above this one: a bound, never an action's. */
   public Position successor() {
     return new Position(clock, issuer, suffix + "\0");

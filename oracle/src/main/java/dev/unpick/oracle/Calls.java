@@ -57,6 +57,7 @@ final class Calls {
   private final Findings findings;
   private final @Nullable LostHistory lost;
   private final Exemptions exemptions;
+  private final Erasures erasures;
   private final Map<Lane, ArrayDeque<Sent>> lanes = new HashMap<>();
   private final PriorityQueue<Created> created =
       new PriorityQueue<>(Comparator.comparing((Created call) -> call.action.position()));
@@ -67,7 +68,8 @@ final class Calls {
           Comparator.comparing((Action call) -> originOf(call).parent())
               .thenComparingInt(call -> originOf(call).index()));
 
-  Calls(Catalog catalog, Findings findings, @Nullable LostHistory lost, Exemptions exemptions) {
+  Calls(Catalog catalog, Findings findings, @Nullable LostHistory lost, Exemptions exemptions, Erasures erasures) {
+    this.erasures = erasures;
     this.exemptions = exemptions;
     orphans.addAll(exemptions.orphans());
     this.lost = lost;
@@ -203,7 +205,11 @@ final class Calls {
         ran -> {
           var action =
               new Action(
-                  parent.position().child(index, call.identity(), ran),
+                  erasures.place(
+                      service.partitionOf(call.key()),
+                      call.key(),
+                      ran,
+                      it -> parent.position().child(index, call.identity(), it)),
                   parent.wallMicros(),
                   new Origin.Called(
                       source,

@@ -70,7 +70,7 @@ record Survey(
   }
 
   Calls newCalls(Findings findings, @Nullable LostHistory lost) {
-    return new Calls(catalog, findings, lost, exemptions);
+    return new Calls(catalog, findings, lost, exemptions, erasures);
   }
 
   Serials newSerials() {

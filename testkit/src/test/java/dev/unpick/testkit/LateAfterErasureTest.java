@@ -25,7 +25,6 @@ import dev.unpick.model.view.Erasure;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.testkit.ErasedShop.Order;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -170,8 +169,39 @@ class LateAfterErasureTest {
 
     unpick.revoke("bot");
     assertThat(unpick.get(OWED, "total")).isEqualTo(10);
-    // N5407
-    KnownBug.stillBreaks(() -> assertThat(unpick.exists(ACCOUNTS, "ann")).isTrue());
+    assertThat(unpick.get(OWED, "ann")).isEqualTo(10);
+    assertThat(unpick.get(STATE, "ann/new")).isEqualTo("invoiced");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneWhoseReceiverWasDown_andALaterRepairFindsItAgain(boolean backForTheRevocation) {
+    unpick.as("bot").set(PRICE, "tea", 300L);
+    unpick.settleAfterEachWrite(false);
+    Group receiver = shop.partition("billing", "ann");
+    shop.call(BUY, "ann", "old");
+    receiver.stop(0);
+    unpick.startErasing(EVERYWHERE, "ann");
+    shop.pass(2);
+    shop.call(BUY, "ann", "new");
+    if (backForTheRevocation) {
+      receiver.start();
+      shop.pass(5);
+    } else {
+      unpick.cluster().timeline().after(3_000_000, receiver::start);
+    }
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.get(OWED, "ann")).isEqualTo(10);
+    assertThat(unpick.get(OWED, "total")).isEqualTo(20);
+    unpick.reinstate("bot");
+    assertThat(unpick.exists(ACCOUNTS, "ann")).isFalse();
+    unpick.revoke("bot");
+    assertThat(unpick.get(OWED, "ann")).isEqualTo(10);
+    unpick.erase(EVERYWHERE, "ann");
+    unpick.reinstate("bot");
+    assertThat(unpick.exists(ACCOUNTS, "ann")).isFalse();
   }
 
   @Test

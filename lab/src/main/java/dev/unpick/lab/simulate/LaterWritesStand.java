@@ -106,7 +106,7 @@ final class LaterWritesStand implements Checker {
       boolean isLater = root.before >= stamps.getLast();
       if (action.position().isBefore(erasures.getLast())) {
         require(
-            !isLater || !root.reusesKey || !action.position().isLive(),
+            !isLater || !root.reusesKey,
             () -> "An erasure has deleted what a later request wrote: " + action);
       } else if (isLater) {
         require(!action.erased(), () -> "A later request has lost its writes: " + action);

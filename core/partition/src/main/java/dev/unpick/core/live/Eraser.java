@@ -72,6 +72,7 @@ public final class Eraser {
   /** Returns false if it has only run out of room. */
   private boolean erase(String name, Quota room, long now) {
     if (erased.dropIfServed(name)) {
+      repairs.erased(name);
       return true;
     }
     boolean isAttached = Attached.is(parts.service().service());
@@ -97,6 +98,9 @@ public final class Eraser {
       isPassDue = true;
       passingFrom = null;
       erased.erased(name, done, isLast, repairs.isOpen());
+      if (isLast) {
+        repairs.erased(name);
+      }
       return isLast;
     }
     return true;

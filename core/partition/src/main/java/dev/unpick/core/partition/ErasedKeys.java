@@ -280,17 +280,50 @@ public final class ErasedKeys {
 
   /**
    * Whether an action has to wait, since an order that came before its request may yet delete what
-   * it would write. An order that has not arrived here holds up only an erased key's new requests,
-   * unless this partition may have carried it out in a history that it has lost.
+   * it would write.
    */
   public boolean holdsUp(String key, Era era) {
-    if (era.heard() > heard() && (era.reusesKey() || mayHaveLostOrders.getAsBoolean())) {
+    if (awaitsOrderOf(era)) {
       return true;
     }
     ErasureMark mark = isQueued(key) ? marks.get(RowRef.partitionKey(key)) : null;
     return mark != null
         && !era.precedes(
             mark.stamps().get(Math.min(mark.served(), mark.stamps().size() - 1)), Position.END);
+  }
+
+  /**
+   * An order that has not arrived here holds up only an erased key's new requests, unless this
+   * partition may have carried it out in a history that it has lost.
+   */
+  public boolean awaitsOrderOf(Era era) {
+    return era.heard() > heard() && (era.reusesKey() || mayHaveLostOrders.getAsBoolean());
+  }
+
+  public boolean isMarked(String key) {
+    return any() && marks.get(key) != null;
+  }
+
+  /** The actions that have left a key without a row, oldest first. */
+  public List<Position> erasuresOf(String key) {
+    ErasureMark mark = any() ? marks.get(key) : null;
+    return mark == null ? List.of() : mark.erasures();
+  }
+
+  /** The last of those whose order came before the requests of an era, if any. */
+  public @Nullable Position lastBefore(String key, Era era) {
+    ErasureMark mark = any() ? marks.get(key) : null;
+    if (mark == null) {
+      return null;
+    }
+    // One erasure can serve several orders, so an earlier one's stamp is at most the one used here.
+    for (int back = 1; back <= Math.min(mark.served(), mark.erasures().size()); back++) {
+      Position erasure = mark.erasures().get(mark.erasures().size() - back);
+      if (!era.precedes(mark.stamps().get(mark.served() - back), erasure)) {
+        return erasure;
+      }
+    }
+    return null;
   }
 
   /**

@@ -15,12 +15,14 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Era;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the action behind each amendment and queues it. An amendment that has overtaken its call,
- * or the call that a new one must follow, is kept until that has run.
+ * or the call or erasure that a new one must follow, is kept until that has run.
  */
 final class Amendments {
   private static final Comparator<Kept> ORDER =
@@ -51,11 +53,18 @@ final class Amendments {
   private final Parts parts;
   private final ChainSigns signs;
   private final Guesses guesses;
+  private final AddedPlaces places;
   private final StateTable<Long, Kept> stored;
   private final Register<Long> lastNumber;
 
   /** New calls whose possible predecessors have not all arrived, in the order of arrival. */
   private final List<Kept> lagging = new ArrayList<>();
+
+  /** The eras of those that lag because an order to erase has not arrived. */
+  private final Set<Era> unheard = new HashSet<>();
+
+  /** By key, the new calls that must follow its erasure, which has yet to run. */
+  private final Map<String, List<Kept>> behindErasures = new HashMap<>();
 
   private final Map<Delivery.Lane, TreeSet<Kept>> lanes = new LinkedHashMap<>();
 
@@ -103,7 +112,8 @@ final class Amendments {
     }
   }
 
-  Amendments(Parts parts, int space, ChainSigns signs, Guesses guesses) {
+  Amendments(Parts parts, int space, ChainSigns signs, Guesses guesses, AddedPlaces places) {
+    this.places = places;
     this.parts = parts;
     this.signs = signs;
     this.guesses = guesses;
@@ -118,10 +128,11 @@ final class Amendments {
   }
 
   void receive(int source, Message.CallChange amendment, Found found) {
+    takeNewsOfErasures();
     var kept = new Kept(lastNumber.get() + 1, source, amendment);
     if (found.ran != null) {
       offer(amendment, found.ran, false);
-    } else if (isLagging(kept) || !apply(kept, found)) {
+    } else if (isLagging(kept) || awaitsErasure(kept) || !apply(kept, found)) {
       lastNumber.set(kept.number);
       stored.create(kept.number, kept);
       file(kept);
@@ -131,6 +142,12 @@ final class Amendments {
   private void file(Kept kept) {
     if (isLagging(kept)) {
       lagging.add(kept);
+      if (parts.erased().awaitsOrderOf(kept.amendment.era())) {
+        unheard.add(kept.amendment.era());
+      }
+    } else if (awaitsErasure(kept)) {
+      behindErasures.computeIfAbsent(kept.lane().key(), _ -> new ArrayList<>()).add(kept);
+      countAdded(kept, 1);
     } else {
       lanes.computeIfAbsent(kept.lane(), _ -> new TreeSet<>(ORDER)).add(kept);
       countAdded(kept, 1);
@@ -146,16 +163,45 @@ final class Amendments {
 
   private boolean isLagging(Kept kept) {
     return !kept.amendment.call().wasSentLive()
-        && parts.calls().receivedFrom(kept.source) < kept.amendment.callPackets();
+        && (parts.calls().receivedFrom(kept.source) < kept.amendment.callPackets()
+            || parts.erased().awaitsOrderOf(kept.amendment.era()));
+  }
+
+  private boolean awaitsErasure(Kept kept) {
+    Call call = kept.amendment.call();
+    if (call.wasSentLive() || !parts.erased().holdsUp(call.key(), kept.amendment.era())) {
+      return false;
+    }
+    var place = new Call.Place(kept.amendment.position(), call.index(), call.after());
+    return !places.isPlaced(call, place, lastInLane(kept.lane(), place));
   }
 
   void callsArrived() {
     if (!lagging.isEmpty()) {
       List<Kept> all = List.copyOf(lagging);
       lagging.clear();
-      all.forEach(this::file);
-      all.forEach(kept -> callRan(kept.lane()));
+      fileAgain(all);
     }
+  }
+
+  void takeNewsOfErasures() {
+    if (unheard.removeIf(era -> !parts.erased().awaitsOrderOf(era))) {
+      callsArrived();
+    }
+  }
+
+  /** A key's rows have been deleted. */
+  void erased(String key) {
+    List<Kept> behind = behindErasures.remove(key);
+    if (behind != null) {
+      behind.forEach(kept -> countAdded(kept, -1));
+      fileAgain(behind);
+    }
+  }
+
+  private void fileAgain(List<Kept> some) {
+    some.forEach(this::file);
+    some.forEach(kept -> callRan(kept.lane()));
   }
 
   void callRan(Delivery.Lane lane) {
@@ -208,7 +254,7 @@ final class Amendments {
     return lanes.keySet();
   }
 
-  /** Those in which a call that the replay has added waits for the one before it. */
+  /** Those in which a call that the replay has added waits for what runs before it. */
   Set<Delivery.Lane> lanesWithAddedCalls() {
     return added.keySet();
   }
@@ -219,10 +265,10 @@ final class Amendments {
   }
 
   boolean isEmpty() {
-    return lagging.isEmpty() && lanes.isEmpty();
+    return lagging.isEmpty() && lanes.isEmpty() && behindErasures.isEmpty();
   }
 
-  /** The others wait for a call that is yet to run, so they will land above the clock. */
+  /** The others wait for an action that is yet to run, so they will land above the clock. */
   Position lowMark(Set<Integer> exceptFrom) {
     return lagging.stream()
         .filter(kept -> !exceptFrom.contains(kept.source))
@@ -254,6 +300,7 @@ final class Amendments {
             ? found.predecessor
             : earlier.last(parts.clock().read());
     predecessor = LateCalls.lastOr(predecessor, parts, kept.lane(), parent, call.after());
+    var place = new Call.Place(parent, call.index(), call.after());
     Action created =
         call.create(
             kept.source,
@@ -263,9 +310,10 @@ final class Amendments {
             amendment.depth(),
             amendment.posted(),
             amendment.ancestry(),
-            predecessor);
+            places.predecessor(call, place, predecessor, amendment.era()));
+    parts.clock().advance(created.position().clock());
     created = parts.erased().placed(created.in(amendment.era()));
-    Action former = call.former() == null ? namesake(created) : former(kept.lane(), call);
+    Action former = call.former() == null ? namesake(created) : former(kept);
     offer(
         amendment, former == null ? parts.code().place(created) : created.movedFrom(former), true);
     return true;
@@ -286,18 +334,24 @@ final class Amendments {
   }
 
   /** The action that a call was before it moved. Null if that has expired. */
-  private @Nullable Action former(Delivery.Lane lane, Call call) {
+  private @Nullable Action former(Kept kept) {
+    Call call = kept.amendment.call();
     Call.Place place = Objects.requireNonNull(call.former());
     if (place.after() == Call.LIVE) {
       return parts.history().call(place.parent(), place.index(), 0);
     }
     Position predecessor =
-        new EarlierCalls(parts.history(), lane, place.parent(), place.after())
-            .last(parts.clock().read());
-    predecessor = LateCalls.lastOr(predecessor, parts, lane, place.parent(), place.after());
+        places.predecessor(call, place, lastInLane(kept.lane(), place), kept.amendment.era());
     Revised former =
         parts.history().get(place.parent().child(place.index(), call.identity(), predecessor));
     return former == null ? null : former.action();
+  }
+
+  private @Nullable Position lastInLane(Delivery.Lane lane, Call.Place place) {
+    Position last =
+        new EarlierCalls(parts.history(), lane, place.parent(), place.after())
+            .last(parts.clock().read());
+    return LateCalls.lastOr(last, parts, lane, place.parent(), place.after());
   }
 
   private void offer(Message.CallChange amendment, Action action, boolean created) {

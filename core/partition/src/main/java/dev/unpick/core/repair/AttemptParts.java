@@ -93,8 +93,9 @@ final class AttemptParts {
     var signs = new ChainSigns();
     var pace = new RunAheadWindow(parts.settings().sliceSteps());
     var lookUps = new GuessedLookUps(parts.history(), staging, space, queue, sweeps, said, signs);
-    var guesses = new Guesses(parts, space, queue, drafts, signs, lookUps);
-    amendments = new Amendments(parts, space, signs, guesses);
+    var places = new AddedPlaces(parts.erased(), queue, drafts);
+    var guesses = new Guesses(parts, space, queue, drafts, places, signs, lookUps);
+    amendments = new Amendments(parts, space, signs, guesses, places);
     stuckCalls = new StuckCalls(parts, amendments, rulings);
     handFixes = new HandFixes(parts, rulings, phase);
     publisher =

@@ -44,6 +44,7 @@ final class Guesses {
   private final Parts parts;
   private final RepairQueue queue;
   private final Drafts drafts;
+  private final AddedPlaces places;
   private final ChainSigns signs;
   private final GuessedLookUps lookUps;
   private final StateTable<Position, Visit.Offer> stored;
@@ -63,12 +64,14 @@ final class Guesses {
       int space,
       RepairQueue queue,
       Drafts drafts,
+      AddedPlaces places,
       ChainSigns signs,
       GuessedLookUps lookUps) {
     this.lookUps = lookUps;
     this.parts = parts;
     this.queue = queue;
     this.drafts = drafts;
+    this.places = places;
     this.signs = signs;
     Staging staging = parts.staging();
     stored = staging.table(space, Tables.Epoch.GUESSES, Keys::of, REAL);
@@ -89,7 +92,9 @@ final class Guesses {
     }
     Position position = prediction.position();
     Action created = prediction.created();
-    if (created != null) {
+    if (created != null && places.isTooEarly(created)) {
+      return;
+    } else if (created != null) {
       created = parts.erased().placed(parts.code().place(created));
     }
     Action action = created != null ? created : parts.history().live(position);

@@ -152,7 +152,8 @@ final class LiveGuard {
     }
     if (isAheadOfAnAddedCall(action) && !taint.meetsSwitch()) {
       // The frontier passes its parent without it, and it then runs with its final input.
-      return !attempt.isFinal(((Origin.Called) action.origin()).parent())
+      return action.origin() instanceof Origin.Called call
+              && !attempt.isFinal(call.parent())
               && couldSpoilASwitch(action, run, taint, amended)
           ? Problem.UNDER_REPAIR
           : null;
@@ -182,6 +183,7 @@ final class LiveGuard {
    */
   boolean leavesToReplay(Taint taint, Action action, Run run, boolean amended) {
     return !run.isCancelled()
+        && !action.isErasure()
         && isAheadOfAnAddedCall(action)
         && couldSpoilASwitch(action, run, taint, amended);
   }
@@ -230,14 +232,15 @@ final class LiveGuard {
     return stops;
   }
 
-  /** The seal waits for such a call, so nothing that lasts until the switch may hold it up. */
+  /** The seal waits for such an action, so nothing that lasts until the switch may hold it up. */
   private boolean isAheadOfAnAddedCall(Action action) {
-    return attempt.fence().seal().isPending()
-        && action.origin() instanceof Origin.Called call
-        && attempt
-            .amendments()
-            .lanesWithAddedCalls()
-            .contains(new Delivery.Lane(call.source(), action.key()));
+    if (!attempt.fence().seal().isPending()) {
+      return false;
+    }
+    Set<Delivery.Lane> lanes = attempt.amendments().lanesWithAddedCalls();
+    return action.origin() instanceof Origin.Called call
+        ? lanes.contains(new Delivery.Lane(call.source(), action.key()))
+        : action.isErasure() && lanes.stream().anyMatch(it -> it.key().equals(action.key()));
   }
 
   /** A call for which an amendment waits can make work, though it reads nothing wrong. */

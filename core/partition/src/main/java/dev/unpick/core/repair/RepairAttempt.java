@@ -263,6 +263,12 @@ public final class RepairAttempt {
     }
   }
 
+  void erased(String key) {
+    if (!isAlone()) {
+      own.amendments.erased(key);
+    }
+  }
+
   void callsArrived() {
     if (!isAlone()) {
       own.amendments.callsArrived();
@@ -281,6 +287,9 @@ public final class RepairAttempt {
         || growth.isFull()
         || own.neighbours.obstacle() != null) {
       return false;
+    }
+    if (!isAlone()) {
+      own.amendments.takeNewsOfErasures();
     }
     if (own.jobs.hasFinished()) {
       // A quiet partition's clock lags, and would make old notices look recent.

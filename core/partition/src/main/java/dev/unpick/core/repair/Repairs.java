@@ -471,6 +471,11 @@ public final class Repairs {
     }
   }
 
+  /** A key's rows have been deleted for all its orders. */
+  public void erased(String key) {
+    open.values().forEach(each -> each.erased(key));
+  }
+
   public void callsArrived() {
     open.values().forEach(RepairAttempt::callsArrived);
   }
