@@ -68,7 +68,12 @@ final class Calls {
           Comparator.comparing((Action call) -> originOf(call).parent())
               .thenComparingInt(call -> originOf(call).index()));
 
-  Calls(Catalog catalog, Findings findings, @Nullable LostHistory lost, Exemptions exemptions, Erasures erasures) {
+  Calls(
+      Catalog catalog,
+      Findings findings,
+      @Nullable LostHistory lost,
+      Exemptions exemptions,
+      Erasures erasures) {
     this.erasures = erasures;
     this.exemptions = exemptions;
     orphans.addAll(exemptions.orphans());

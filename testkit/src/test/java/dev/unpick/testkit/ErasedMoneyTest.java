@@ -11,13 +11,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Status;
 import dev.unpick.model.view.DroppedCorrection;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Paging;
-import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An erasure drops the erased key's corrections, and nobody else's. */
@@ -93,20 +94,32 @@ class ErasedMoneyTest {
     assertThat(shop.paid("ann")).isZero();
   }
 
-  @Test
-  void aChargeThatWasHandedOverBeforeItsOwnKeyWasErasedIsNotReversed() {
+  @ParameterizedTest
+  @CsvSource({"bob, 300, false", "bob, 300, true", "carl, 0, false", "carl, 0, true"})
+  void aChargeThatWasHandedOverBeforeItsOwnKeyWasErasedIsNotReversed(
+      String erased, long bobPays, boolean leadersChange) {
     bothBid();
     unpick.receivers().behave(CHARGE, _ -> Outcome.notSent("Busy", 1_000_000));
-    unpick.startRevoking("bot");
+    long repair = unpick.startRevoking("bot").id();
     shop.pass(5);
-    unpick.startErasing(EVERYWHERE, "bob");
-    shop.pass(2);
 
+    assertThat(unpick.startErasing(EVERYWHERE, erased).dropped()).hasSize(bobPays == 0 ? 0 : 1);
+    if (leadersChange) {
+      for (String key : List.of("bob", "ann")) {
+        shop.partition("shop", key).stop(0);
+        shop.pass(3);
+        shop.partition("shop", key).start();
+      }
+    }
+    shop.pass(2);
     unpick.receivers().behave(CHARGE, _ -> Outcome.done(""));
     shop.pass(60);
+
     assertThat(shop.paid("ann")).isEqualTo(10);
-    // N5405
-    KnownBug.stillBreaks(() -> assertThat(shop.paid("bob")).isEqualTo(300));
+    assertThat(shop.paid("bob")).isEqualTo(bobPays);
+    var effects = shop.inspect().outside(repair, EffectFilter.ALL, Paging.first(9));
+    assertThat(effects.items()).allMatch(it -> it.status().rank() == Status.KEPT.rank());
+    assertThat(Json.write(effects)).doesNotContain(erased);
   }
 
   @Test

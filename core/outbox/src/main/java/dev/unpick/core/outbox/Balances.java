@@ -84,6 +84,15 @@ public final class Balances {
         : step(id, entry.key, entry.subject(), entry.payer(), own, entry.wanted);
   }
 
+  /** The same for what an open effect has to take back for another key. */
+  public @Nullable Step erasableLoan(EffectId id) {
+    Entry entry = store.get(id);
+    Transfers.Loan loan = entry.transfers.loan();
+    return loan == null || !entry.holdsALoan() || entry.isRight() || reconciler.isPosting(entry)
+        ? null
+        : step(id, loan.key(), entry.subject(), entry.payer(), entry.held, null);
+  }
+
   private Step step(
       EffectId id,
       String key,

@@ -290,6 +290,7 @@ final class Dispatcher {
       if (entry.holder != 0
           || reconciler.stages.isWithheld(entry)
           || reconciler.groupOf(entry).stream().anyMatch(reconciler::isErased)
+          || reconciler.loans.awaitsLender(entry)
           || reconciler.family.isBehind(entry)
           || reconciler.holds.of(entry) != null
           || reconciler.stages.awaitsGrant(entry)) {

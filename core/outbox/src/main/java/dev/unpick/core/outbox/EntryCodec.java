@@ -130,7 +130,12 @@ final class EntryCodec {
     out.list(entry.plans, Encoder::number);
     effect(out, entry.transfers.given());
     out.optional(
-        entry.transfers.lender(), (o, it) -> o.number(it.partition()).position(it.position()));
+        entry.transfers.loan(),
+        (o, it) ->
+            o.number(it.lender().partition())
+                .position(it.lender().position())
+                .text(it.key())
+                .number(it.heard()));
   }
 
   private Entry read(Decoder in) {
@@ -224,13 +229,16 @@ final class EntryCodec {
       entry.transfers.awaitTaker(taker, given);
     }
     if (format > EIGHTH_FORMAT) {
-      entry.transfers.lentBy(in.optional(i -> new ActionId(i.count(), i.position())));
+      entry.transfers.lend(
+          in.optional(
+              i ->
+                  new Transfers.Loan(new ActionId(i.count(), i.position()), i.text(), i.number())));
     } else if (entry.holdsAnothers() && !hasEverWanted(entry, entry.held)) {
       // It may be another key's. The token has its giver's partition and clock value.
       String[] token = EffectId.tokenOf(entry.key("", entry.heldOperation)).split("-", 3);
       int giver = Integer.parseInt(token[0]);
-      entry.transfers.lentBy(
-          new ActionId(giver, Position.live(Long.parseLong(token[1], 16), giver)));
+      var lender = new ActionId(giver, Position.live(Long.parseLong(token[1], 16), giver));
+      entry.transfers.lend(new Transfers.Loan(lender, "", 0));
     }
     return entry;
   }

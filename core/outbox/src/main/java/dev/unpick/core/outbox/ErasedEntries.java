@@ -22,6 +22,8 @@ final class ErasedEntries {
     copy.operation = null;
     copy.told = List.of();
     copy.transfers.endWait();
+    Transfers.Loan loan = copy.transfers.loan();
+    copy.transfers.lend(loan == null ? null : new Transfers.Loan(loan.lender(), "", 0));
     copy.listings = entry.listings.stream().map(ErasedEntries::blank).toList();
     return copy;
   }

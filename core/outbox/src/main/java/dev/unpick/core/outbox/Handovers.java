@@ -3,7 +3,6 @@ package dev.unpick.core.outbox;
 import dev.unpick.core.outbox.NettingMessage.Handover;
 import dev.unpick.core.outbox.NettingMessage.Match;
 import dev.unpick.core.outbox.Rounds.Round;
-import dev.unpick.model.ActionId;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import java.util.Collection;
@@ -331,7 +330,8 @@ final class Handovers {
   private Entry strip(Entry entry) {
     var holding = new Entry(entry.id);
     holding.key = entry.key;
-    holding.transfers.lentBy(entry.holdsALoan() ? entry.transfers.lender() : null);
+    holding.transfers.lend(
+        entry.holdsALoan() ? entry.transfers.loan() : reconciler.loans.from(entry));
     holding.answer = results.answer(entry);
     if (entry.words.isLeftAlone()) {
       holding.words.ask(Cause.LEFT_BEFORE);
@@ -353,10 +353,13 @@ final class Handovers {
     taker.release = holding.release;
     taker.words.askAs(holding.words);
     copy(holding, taker);
-    ActionId lender = holding.transfers.lender();
-    boolean isAnotherKeys = !holding.key.isEmpty() && !holding.key.equals(taker.key);
-    taker.transfers.lentBy(
-        taker.isRight() ? null : lender == null && isAnotherKeys ? holding.id.action() : lender);
+    Transfers.Loan loan = holding.transfers.loan();
+    if (loan == null && !holding.key.isEmpty()) {
+      loan = new Transfers.Loan(holding.id.action(), holding.key, 0); // Of an earlier format.
+    }
+    boolean isOwn =
+        loan != null && loan.lender().equals(holding.id.action()) && holding.key.equals(taker.key);
+    taker.transfers.lend(taker.isRight() || isOwn ? null : loan);
     reconciler.replacedEffects.takenOver(taker);
   }
 
@@ -409,6 +412,24 @@ final class Handovers {
     spare.words.leaveBy(entry.words);
     spare.doubts.doubt(entry.doubts.unheard());
     reconciler.reconcile(spare, now);
+  }
+
+  /** So does what an erased key's action has lent, unless its taking back may have begun. */
+  void leaveErased(Entry entry, long now) {
+    if (!dropIdle(entry, now) || entry.operation != null) {
+      return;
+    }
+    if (entry.linkedTo == null) {
+      String suffix = "#erased-" + entry.spares.size();
+      long repair =
+          entry.listings.isEmpty() ? entry.transfers.repair() : entry.listings.getLast().repair();
+      Entry spare = spare(strip(entry), entry, suffix, repair);
+      spare.words.leaveUnasked();
+      reconciler.reconcile(spare, now);
+    } else {
+      entry.words.leaveUnasked();
+    }
+    reconciler.reconcile(entry, now);
   }
 
   /** So does what a lost history has sent, beside what its entry holds. */

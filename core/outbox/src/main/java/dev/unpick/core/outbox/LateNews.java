@@ -48,7 +48,11 @@ record LateNews(
     WHO_HOLDS,
     NOBODY_HOLDS,
     /** That effect wants it after all, or has handed it on. */
-    MOVED;
+    MOVED,
+    /** The question of {@link Loans}, and its answers. */
+    IS_LENDER_ERASED,
+    LENDER_ERASED,
+    LENDER_STANDS;
 
     /** What an effect that holds a giver's, and takes no step for it, tells the giver. */
     static Kind ofHolder(Entry holder) {
@@ -78,8 +82,9 @@ record LateNews(
     start(Kind.FAILED, key, about, listing.repair(), now);
   }
 
-  /** Has the givers ask whose takers may have lost what they were handed. */
+  /** Has the givers ask whose takers may have lost what they were handed, and takers too. */
   void askTakers(long now) {
+    reconciler.loans.ask(now);
     for (EffectId id : reconciler.replacedEffects.toAsk(now)) {
       Entry giver = store.findOrDelivered(id);
       if (giver.transfers.taker() == null) {
@@ -153,6 +158,14 @@ record LateNews(
   }
 
   void hear(News news, long now) {
+    switch (news.kind()) {
+      case IS_LENDER_ERASED -> reconciler.loans.answer(news);
+      case LENDER_ERASED, LENDER_STANDS -> reconciler.loans.hear(news, now);
+      default -> follow(news, now);
+    }
+  }
+
+  private void follow(News news, long now) {
     Entry entry = store.find(news.move().to());
     if (entry == null || entry.implied) {
       // It has expired. The effect that heard the news still knows enough to ask a person.
@@ -190,6 +203,7 @@ record LateNews(
         long repair = news.move().pass() == RETURNED ? listing.repair() : news.move().repair();
         derivedEntries.openFailed(entry, news.key(), news.about(), repair, now);
       }
+      default -> throw new IllegalStateException(news.kind() + " follows no key");
     }
   }
 

@@ -39,6 +39,11 @@ public interface OutboxHost {
     return isErased(key, action);
   }
 
+  /** The partition has taken all its orders to erase up to this stamp. */
+  default long lastErasure() {
+    return 0;
+  }
+
   /** The era of the request at an action's root. */
   default Era eraOf(Position action) {
     return Era.FIRST;

@@ -37,11 +37,13 @@ final class Reconciler {
   final Family family;
   final Corrections corrections;
   final LostHoldings lostHoldings;
+  final Loans loans;
 
   Reconciler(OutboxParts parts) {
     boolean isAttached = Attached.is(parts.service.service());
     stages = new Stages(parts, this);
     recall = parts.recall;
+    loans = new Loans(parts);
     holds =
         new Holds(
             parts.staging, parts.partition, parts.store, parts.kinds, parts.rounds, isAttached);

@@ -28,7 +28,8 @@ enum Stage {
   /** Its turn, after more failures than that. It comes last. */
   FAILING,
   /**
-   * The end of {@link Netting}, which may find that it has only moved to or from another action.
+   * The end of {@link Netting}, which may find that it has only moved to or from another action. Or
+   * the answer that {@link Loans} asks for.
    */
   AWAITING_TWINS,
   /** An operator, who has stopped its repair or not yet approved so many effects. */

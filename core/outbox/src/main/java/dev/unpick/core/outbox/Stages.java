@@ -77,6 +77,9 @@ final class Stages {
     if (mayWait && isWithheld(entry)) {
       return Stage.WITHHELD;
     }
+    if (mayWait && reconciler.loans.awaitsLender(entry)) {
+      return Stage.AWAITING_TWINS;
+    }
     // A hold can last for days, and a grant from before it would outlast changes to the approval.
     Holds.Hold hold = reconciler.holds.of(entry);
     if (hold == null && awaitsGrant(entry)) {
@@ -165,6 +168,7 @@ final class Stages {
   boolean mayBeCorrected(Entry entry) {
     return !LostHoldings.isAsked(entry)
         && !reconciler.isErased(entry)
+        && !reconciler.loans.isInDoubt(entry)
         && !isGathering(entry)
         && !awaitsTwins(entry)
         && !isWithheld(entry)

@@ -18,8 +18,16 @@ final class Transfers {
    */
   private record Wait(EffectId taker, Run.@Nullable Effect given) {}
 
+  /**
+   * Another key's effect that it was handed, to take that back.
+   *
+   * @param key the lender's. Earlier formats lack it, and have an empty one
+   * @param heard no order to erase up to this stamp has erased the lender
+   */
+  record Loan(ActionId lender, String key, long heard) {}
+
   private long repair;
-  private @Nullable ActionId lender;
+  private @Nullable Loan loan;
   private @Nullable Wait wait;
   private List<Move> givers = List.of();
   private Map<String, Move> moves = Map.of();
@@ -29,11 +37,15 @@ final class Transfers {
    * and its refund are that key's.
    */
   @Nullable ActionId lender() {
-    return lender;
+    return loan == null ? null : loan.lender;
   }
 
-  void lentBy(@Nullable ActionId action) {
-    lender = action;
+  @Nullable Loan loan() {
+    return loan;
+  }
+
+  void lend(@Nullable Loan handed) {
+    loan = handed;
   }
 
   /** The one that made its last handover, or 0. */

@@ -430,6 +430,11 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   }
 
   @Override
+  public long lastErasure() {
+    return parts.erased().era().heard();
+  }
+
+  @Override
   public Era eraOf(Position action) {
     Revised stored = parts.history().get(action);
     return stored == null ? Era.UNRECORDED.orThatOf(action) : stored.action().rootEra();

@@ -88,6 +88,7 @@ final class OwedSteps {
             .open(after == null ? null : EffectId.parse(after), EFFECTS_PER_PAGE);
     for (EffectId id : page) {
       add(balances.erasable(id));
+      add(balances.erasableLoan(id));
       if (evidence.budget.isSpent()) {
         return id.toString();
       }
