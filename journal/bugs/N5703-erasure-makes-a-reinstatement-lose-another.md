@@ -6,5 +6,5 @@
 - **Fix:** If a delete that stands ends a stay, and no undo has written the key since an undone insert, that insert begins the stay.
 - **Tried first:** The same for stays that an undone delete ends. That lost a row which was alive under its former key, in 2 of the 30 stories of `RandomErasuresTest`.
 - **Test:** `ErasureReachTest.aRowThatHadHerKeyBeforeHerUndoneInsertIsReinstated`.
-- **Still open:** The check's random histories had three such losses in 293, and now have one, with only the agent's writes. It deletes the customer who is later erased, and moves another row to her first key. The cause is not known. `ErasureReachTest.soIsOneThatTookHerKeyAfterHerUndoneDelete` is expected to fail.
+- **The rest:** A stay that an undone delete ended still reached back over other rows. It now begins at an undone insert. If that insert was a move, the stay is dropped, and the former key tells whose the row is. The check's random histories by column had three losses in 293, and now have none in 886. `ErasureReachTest.soIsOneThatTookHerKeyAfterHerUndoneDelete`.
 - **What it costs:** An undo can leave a row under two keys, with a decision. If only the later key is erased, a reinstatement now leaves the other copy, which it used to remove. Erasing by key, 21 of 243 random histories differ from their twins, where 19 did, and those are the two more. Following only moves that stand in `Search.follow` may mend it, and is untested.

@@ -44,6 +44,9 @@ final class Search {
   /** The keys of the open stays that no undo has written. Even an undone insert begins those. */
   private final Set<RowName> unbroken = new HashSet<>();
 
+  /** The same for the stays that an undone delete ends. Their rows may be alive elsewhere. */
+  private final Set<RowName> doubtful = new HashSet<>();
+
   /** The places at which work that is now undone gave an erased row a key. */
   private final Set<Spot> undoneArrivals = new HashSet<>();
 
@@ -159,6 +162,7 @@ final class Search {
       Edit edit = edits.get(index);
       if (commit.isUndo()) {
         unbroken.remove(edit.row());
+        doubtful.remove(edit.row());
       }
       if (edit.after() == null) {
         takeDelete(commit, index, stands);
@@ -168,9 +172,14 @@ final class Search {
       if (commit.isUndo() && sought.covers(edit.layout())) {
         restored.add(edit.row());
       }
+      if (!stands && formerKeys[index] != 0 && doubtful.remove(edit.row())) {
+        // Only undone work ever had the row here, so its former key tells whose it is.
+        begun.add(open.remove(edit.row()));
+        continue;
+      }
       boolean isErased =
           edit.before() == null
-              && (stands || unbroken.contains(edit.row()))
+              && (stands || unbroken.contains(edit.row()) || doubtful.contains(edit.row()))
               && close(edit, Spot.after(commit, index));
       if (isErased && !stands) {
         undoneArrivals.add(Spot.after(commit, index));
@@ -206,9 +215,8 @@ final class Search {
       Stay later = open.get(edit.row());
       Spot end = later != null ? later.end : Spot.before(commit, index);
       open.put(edit.row(), new Stay(end, refer(edit, end)));
-      // A row whose delete is undone may be alive under a former key.
-      if (later == null && (stands || wentOnErased != null)) {
-        unbroken.add(edit.row());
+      if (later == null) {
+        (stands || wentOnErased != null ? unbroken : doubtful).add(edit.row());
       }
     }
   }
@@ -220,6 +228,7 @@ final class Search {
       found.add(edit.row(), start, stay.end);
       begun.add(stay);
       unbroken.remove(edit.row());
+      doubtful.remove(edit.row());
     }
     return stay != null;
   }

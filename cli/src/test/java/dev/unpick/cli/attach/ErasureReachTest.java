@@ -13,7 +13,6 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
-import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -304,7 +303,7 @@ final class ErasureReachTest extends OnPostgres {
     shop.revoke("bot");
     erase("secret", "people:name");
     shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
-    KnownBug.stillBreaks(() -> assertThat(shop.rows("people")).containsExactly("(2,bob)"));
+    assertThat(shop.rows("people")).containsExactly("(2,bob)");
   }
 
   @Test
