@@ -42,6 +42,8 @@ public final class Inbox {
    * @param oldTuple where the row was stored. Empty in an entry of an earlier format
    * @param sharesKey the row that had its key may have yet to leave
    * @param path an update's search path, if that is known
+   * @param followsDeleteIn with an outcome, the oid of another table from which its row may have
+   *     been moved, or 0
    */
   record Entry(
       String place,
@@ -59,6 +61,7 @@ public final class Inbox {
       boolean byTrigger,
       @Nullable String path,
       NetInserts.Outcome outcome,
+      long followsDeleteIn,
       Texts texts) {}
 
   /** An image is empty if there is none. Unless they are readable, neither is to be used. */
@@ -97,7 +100,7 @@ public final class Inbox {
         select %s, place, size, xid::text::bigint, (extract(epoch from boot) * 1e6)::bigint,
           (extract(epoch from max(at) over whole) * 1e6)::bigint, (extract(epoch from began) * 1e6)::bigint,
           rel::oid, %s, %s, split_part(abridged, '@', 1), old_tuple, new_tuple, shares_key, by_trigger, %s,
-          coalesce(outcome, 'NONE')
+          coalesce(outcome, 'NONE'), origin
         from unpick.waiting left join (%s) net using (place), lateral (select coalesce(octet_length(old), 0)::bigint + octet_length(new)
           + coalesce(octet_length(statement), 0) + coalesce(octet_length(receipts), 0)) sized (size)
         where xid >= ?::xid8 window era as (partition by boot), whole as (partition by boot, xid)
@@ -151,6 +154,7 @@ public final class Inbox {
         row.getBoolean(19),
         row.getString(20),
         NetInserts.Outcome.valueOf(row.getString(21)),
+        row.getLong(22),
         size <= PAGED_BYTES ? Texts.of(row) : fetch(place, size));
   }
 

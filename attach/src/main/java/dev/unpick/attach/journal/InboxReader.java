@@ -148,7 +148,7 @@ public final class InboxReader {
       longStatement = said;
     }
     Layout layout = layouts.current(entry.rel());
-    boolean sends = layout != null && sent.sends(layout, entry);
+    boolean sends = layout != null && sent.sends(layout, entry, layouts);
     if (layout == null
         || !texts.readable()
         || !add(layout, entry, said.equals(AGAIN) ? longStatement : said, sends)) {

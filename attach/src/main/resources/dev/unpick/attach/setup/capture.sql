@@ -210,6 +210,9 @@ declare
     unpick.admitted(), caller, pg_catalog.current_setting('unpick.receipts', true), %s)::unpick.entry$$;
   images constant text := $$pg_catalog.concat(old), pg_catalog.concat(new), pg_catalog.concat('@', pg_catalog.pg_relation_filenode(tg_relid))$$;
   updated constant text := $$pg_catalog.current_setting('search_path'), said, $$;
+  -- PostgreSQL numbers a transaction's commands, but a tuple that two of them have written shows neither's number.
+  commanded constant text := $$null, pg_catalog.concat(pg_catalog.pg_trigger_depth(), ' ', case
+    when pg_catalog.xideq(new.xmax, '0') then new.cmin when pg_catalog.int4gt(pg_catalog.age(old.xmin), 0) then old.cmax end), $$;
   body constant text := format($$
     declare
       caller pg_catalog.text := pg_catalog.current_setting('unpick.principal', true);
@@ -243,7 +246,7 @@ declare
       end if;
       return new;
     end$$,
-    format(entry, updated || $$images[1], images[2], pg_catalog.concat(images[3], '@', pg_catalog.pg_relation_filenode(tg_relid))$$), format(entry, updated || images), format(entry, 'null, null, ' || images));
+    format(entry, updated || $$images[1], images[2], pg_catalog.concat(images[3], '@', pg_catalog.pg_relation_filenode(tg_relid))$$), format(entry, updated || images), format(entry, commanded || images));
 begin
   execute format('create or replace function unpick.capture_plain() returns trigger language plpgsql security definer as %L', body);
   execute format($$create or replace function unpick.capture_dated() returns trigger language plpgsql security definer ${PINNED} as %L$$, body);

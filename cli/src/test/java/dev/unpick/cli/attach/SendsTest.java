@@ -9,7 +9,6 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.postgres.Sql;
-import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -190,16 +189,54 @@ class SendsTest extends WithRules {
     assertThat(paid()).isEqualTo(Map.of("ann", 100L));
   }
 
-  /** N5704. */
-  @Test
-  void aNewBillIsSentThoughAnotherWasDeletedInAnotherPartition() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "do $$ begin %s; end $$", "savepoint s; %s"})
+  void aNewBillIsSentThoughAnotherWasDeletedInAnotherPartition(String around) throws Exception {
     openRegions("");
-    run("biller", "delete from bills; insert into bills values ('bob', 's', 50)");
+    run("biller", around.formatted("delete from bills; insert into bills values ('bob', 's', 50)"));
     shop.settle();
-    KnownBug.stillBreaks(() -> assertThat(paid()).isEqualTo(Map.of("ann", 100L, "bob", 50L)));
+    assertThat(paid()).isEqualTo(Map.of("ann", 100L, "bob", 50L));
+    assertThat(groups()).isEmpty();
   }
 
-  /** N5705. */
+  /** Most of these write one of the move's tuples twice, which hides its command's number. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "update bills set pence = 7; update bills set pence = 8; MOVE",
+        "savepoint s; update bills set pence = 7; release s; insert into customers values (1);"
+            + " MOVE",
+        "select from bills for update; MOVE; update bills set pence = 7",
+        "set local my.touch = on; insert into customers values (1); MOVE",
+        "merge into bills using (values (1)) one on true when matched then update set region = 's'",
+        "with gone as (delete from bills returning *) insert into bills select id, 's', pence from"
+            + " gone"
+      })
+  void aBillThatMovesIsNotSentAgain_whateverElseIsDoneToIt(String work) throws Exception {
+    openRegions(
+        """
+        create function touch() returns trigger language plpgsql as
+          $$ begin update bills set pence = 7 where current_setting('my.touch', true) = 'on'; return null; end $$;
+        create trigger touch after delete on north for each row execute function touch();
+        """);
+    run("clerk", work.replace("MOVE", "update bills set region = 's'"));
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("ann", 100L));
+    assertThat(groups()).containsKey("+unsent:shop.south");
+  }
+
+  @Test
+  void aNewBillIsSentBesideOneThatMoves() throws Exception {
+    openRegions("");
+    run(
+        "biller",
+        "update bills set region = 's'; insert into bills values ('bob', 's', 50); update bills set"
+            + " pence = 7");
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("ann", 100L, "bob", 7L));
+    assertThat(groups()).isEqualTo(Map.of("+unsent:shop.south", 1L));
+  }
+
   @Test
   void aBillThatOneTriggerMovesAndAnotherArchivesIsNotSentAgain() throws Exception {
     openRegions(
@@ -214,7 +251,8 @@ class SendsTest extends WithRules {
         """);
     run("clerk", "update customers set region = 's'");
     shop.settle();
-    KnownBug.stillBreaks(() -> assertThat(paid()).isEqualTo(Map.of("ann", 100L)));
+    assertThat(paid()).isEqualTo(Map.of("ann", 100L));
+    assertThat(groups()).isEqualTo(Map.of("+unsent:shop.south", 1L));
   }
 
   @ParameterizedTest
