@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 record ApprovalLimits(@Nullable Long outside, @Nullable Map<String, BigDecimal> money) {
   /** How a repair is past them, or null. */
   @Nullable String excess(List<RepairView.Share> shares) {
-    return excess(RepairView.Total.of(shares));
+    return outside == null && money == null ? null : excess(RepairView.Total.of(shares));
   }
 
   @Nullable String excess(RepairView.Total total) {

@@ -64,6 +64,11 @@ final class DirectiveSender {
   /** Rises whenever that changes. */
   private long edition;
 
+  private List<Object> urgentNews = List.of();
+
+  /** The same for that. */
+  private long urgentEdition;
+
   private static final class Last {
     final Directive directive;
     final Lineage.Mandate mandate;
@@ -74,7 +79,7 @@ final class DirectiveSender {
 
     // What the partition was last found to need nothing new with.
     long edition;
-    List<Long> seals = List.of();
+    long urgentEdition;
     Version report = Version.NONE;
 
     /** It then needs nothing until its next report, or for this long since {@link #at}. */
@@ -110,6 +115,8 @@ final class DirectiveSender {
     var round = new Round(repairStore, courses.values(), deployment, now);
     edition += round.news.equals(news) ? 0 : 1;
     news = round.news;
+    urgentEdition += round.urgentNews.equals(urgentNews) ? 0 : 1;
+    urgentNews = round.urgentNews;
     List<Integer> partitions = reports.partitions();
     long elapsed = Math.clamp(Math.abs(now - directedAt), 1, BUSY_MICROS);
     directedAt = now;
@@ -130,15 +137,16 @@ final class DirectiveSender {
    */
   private boolean mayPassOver(int partition, Last last, Round round, long now) {
     Report report = reports.of(partition);
-    if (report == null || last.edition != edition) {
+    if (report == null) {
       return false;
     }
     long since = Math.abs(now - last.at);
     return (since < last.restMicros
+            && last.edition == edition
             && report.version().equals(last.report)
             && !asking.contains(partition))
         || (since < Math.min(round.reportGap, last.directive.reportGapMicros())
-            && last.seals.equals(round.seals)
+            && last.urgentEdition == urgentEdition
             && report.version().tenure() == last.report.tenure());
   }
 
@@ -173,7 +181,7 @@ final class DirectiveSender {
             && report.claims().isEmpty()
             && !mandate.lossIsOpen();
     last.edition = edition;
-    last.seals = round.seals;
+    last.urgentEdition = urgentEdition;
     last.report = report == null ? Version.NONE : report.version();
     last.restMicros = rests ? pauseAfter(last, current, true) : 0;
     return bytes;
@@ -210,14 +218,15 @@ final class DirectiveSender {
     final boolean redoing;
     final Map<Integer, Long> unfinished = new HashMap<>();
     final long reportGap;
-    final List<Long> seals;
 
     /** All of it that a partition with nothing to do must hear of at once. */
     final List<Object> news;
 
+    /** All of it that does not wait for the end of the gap. */
+    final List<Object> urgentNews;
+
     Round(RepairStore repairStore, Collection<RepairProgress> courses, long deployment, long now) {
       reportGap = reports.updateGap(now);
-      seals = courses.stream().map(RepairProgress::seal).toList();
       this.repairStore = repairStore;
       this.courses = courses;
       this.deployment = deployment;
@@ -230,7 +239,11 @@ final class DirectiveSender {
         repair.unfinishedIn.forEach(partition -> unfinished.put(partition, repair.epoch()));
       }
       List<Object> drives = courses.stream().map(RepairProgress::newsForAll).toList();
-      news = List.of(standing, withheld, awaitingResults, deployment, drives, rollCall.isOpen());
+      List<Object> common =
+          List.of(withheld, awaitingResults, deployment, drives, rollCall.isOpen());
+      List<Long> seals = courses.stream().map(RepairProgress::seal).toList();
+      news = List.of(common, standing);
+      urgentNews = List.of(common, standing.withoutOpenRepairs(), seals);
     }
 
     Directive directive(int partition, @Nullable Report report, Version version) {

@@ -55,11 +55,12 @@ record Frontier(Position position, Map<Integer, String> holders) {
         least.offer(Position.START, partition, "is publishing another repair");
       }
       least.offer(lowMark.apply(partition, progress), partition, why);
-      for (int to : reports.awaitedBy(partition, progress)) {
+      for (Map.Entry<Integer, Report.Sent> awaited : reports.awaitedBy(partition, progress)) {
+        int to = awaited.getKey();
         if (absent.contains(to)) {
           continue;
         }
-        Report.Sent sent = Objects.requireNonNull(progress.sent().get(to));
+        Report.Sent sent = awaited.getValue();
         long received = reports.received(to, partition, repair.epoch());
         if (received < sent.forgotten()) {
           least.offer(Position.START, to, "has not reported to this coordinator");

@@ -14,15 +14,17 @@ final class LiveBacklog {
   private long awaitedClock;
   private long lastLag;
 
-  /** The clock is the furthest of all partitions. */
-  void observe(Position frontier, long clock) {
+  void observe(Position frontier, Reports reports) {
+    long clock = reports.furthestClock();
     if (awaitedClock == 0) {
       awaitedClock = clock;
     }
     if (waitsLeft > 0 && frontier.clock() > awaitedClock) {
       long lag = clock - frontier.clock();
       boolean gains = lag < lastLag * 3 / 4;
-      waitsLeft = lag <= NEAR_MICROS ? 0 : gains ? waitsLeft : waitsLeft - 1;
+      // The frontier rests on the oldest report and the clock on the newest, whatever is replayed.
+      boolean isNear = lag <= NEAR_MICROS + 2 * reports.gapMicros();
+      waitsLeft = isNear ? 0 : gains ? waitsLeft : waitsLeft - 1;
       lastLag = lag;
       awaitedClock = clock;
     }

@@ -169,7 +169,7 @@ final class OutageRounds {
     frontier =
         Frontier.without(absent, reports, repair, true, Frontier.DRAFTING, this::lowMark)
             .position();
-    backlog.observe(frontier, reports.furthestClock());
+    backlog.observe(frontier, reports);
     outage = round.sealed() ? whileSealed(round, now) : whileUnsealed(round, now);
   }
 

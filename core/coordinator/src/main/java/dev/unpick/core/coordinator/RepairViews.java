@@ -62,6 +62,7 @@ record RepairViews(
     repair.unfinishedIn.forEach(partition -> holders.put(partition, "has yet to publish its part"));
     holders.forEach(
         (partition, why) -> holdups.add(new RepairView.Holdup(catalog.groupName(partition), why)));
+    List<RepairView.Share> shares = sharesOf(repair);
     RepairView.Total needed = repair.needed;
     Repair limited = needed == null ? repair : repairStore.payerOf(repair);
     return new RepairView(
@@ -81,7 +82,7 @@ record RepairViews(
         holdups,
         repair.fences,
         isSettled(repair),
-        sharesOf(repair),
+        shares,
         repairStore.questions().of(repair),
         draftOf(repair),
         reversals.of(repair),
@@ -89,9 +90,7 @@ record RepairViews(
         overtakers.turnOf(repair),
         needed,
         List.copyOf(repair.followUps),
-        shown(repair) == RepairView.State.PLANNED
-            ? second.whyNeeded(repair, sharesOf(repair))
-            : null,
+        shown(repair) == RepairView.State.PLANNED ? second.whyNeeded(repair, shares) : null,
         new Guidance(
                 repairStore,
                 reversals,
@@ -100,7 +99,7 @@ record RepairViews(
                 limited,
                 shown(repair),
                 repair.phase() == Phase.PLAN && isReadable(repair),
-                sharesOf(repair))
+                shares)
             .steps(),
         repair.endedBefore || repair.mayHaveRunBefore ? null : repair.withheldBefore,
         repair.redo == null || repair.redo.repairs().isEmpty() ? null : repair.redo.repairs());

@@ -62,6 +62,7 @@ final class Reports {
   private @Nullable Long furthestClock;
   private int lastSpeaker;
   private int touched;
+  private long gapMicros;
   private long savedAt;
   private long allSavedAt;
   private boolean wantsAll;
@@ -77,7 +78,7 @@ final class Reports {
     long changedAt;
 
     /** By epoch, at least the peers that have not reported all that this report has sent them. */
-    final Map<Long, List<Integer>> awaited = new TreeMap<>();
+    final Map<Long, List<Map.Entry<Integer, Report.Sent>>> awaited = new TreeMap<>();
   }
 
   Reports(Staging staging, Catalog catalog) {
@@ -196,7 +197,13 @@ final class Reports {
         }
       }
     }
-    return Math.min(busy * GAP_MICROS_PER_BUSY_PARTITION, LONGEST_GAP_MICROS);
+    gapMicros = Math.min(busy * GAP_MICROS_PER_BUSY_PARTITION, LONGEST_GAP_MICROS);
+    return gapMicros;
+  }
+
+  /** The same as of the last step. */
+  long gapMicros() {
+    return gapMicros;
   }
 
   /** The last packet that one partition has reported from another. */
@@ -209,18 +216,16 @@ final class Reports {
    * The peers that have not reported all that a partition has sent them. One that has is not looked
    * at again until the sender reports, or some count falls.
    */
-  List<Integer> awaitedBy(int partition, Report.Progress progress) {
+  List<Map.Entry<Integer, Report.Sent>> awaitedBy(int partition, Report.Progress progress) {
     if (progress.sent().isEmpty()) {
       return List.of();
     }
-    List<Integer> peers =
+    List<Map.Entry<Integer, Report.Sent>> peers =
         line(partition)
             .awaited
-            .computeIfAbsent(progress.epoch(), _ -> new ArrayList<>(progress.sent().keySet()));
+            .computeIfAbsent(progress.epoch(), _ -> new ArrayList<>(progress.sent().entrySet()));
     peers.removeIf(
-        to ->
-            received(to, partition, progress.epoch())
-                >= Objects.requireNonNull(progress.sent().get(to)).last());
+        to -> received(to.getKey(), partition, progress.epoch()) >= to.getValue().last());
     return peers;
   }
 

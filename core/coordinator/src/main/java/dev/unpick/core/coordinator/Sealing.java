@@ -111,7 +111,7 @@ final class Sealing {
 
   /** With every partition up, seals once the frontier is near the present. */
   void sealWhenNear(Position frontier, Set<Integer> bystanders, boolean isFenceWide, long now) {
-    backlog.observe(frontier, reports.furthestClock());
+    backlog.observe(frontier, reports);
     drafted |= backlog.isReached();
     // Behind a wide fence, writes wait already.
     if (backlog.isReplayed() && (isFenceWide || isStaged(bystanders))) {

@@ -93,8 +93,9 @@ final class BusyPartition {
   /** Its next message, if one is due. */
   byte @Nullable [] report(long now) {
     boolean idle = drive == null || (now >= switchedAt && reportedAt >= switchedAt);
-    long pause = hasNews ? 0 : drive == null ? 500_000 : idle ? 100_000 : 10_000;
-    if (now - reportedAt < Math.max(pause, gapMicros)) {
+    long pause = drive == null ? 500_000 : idle ? 100_000 : 10_000;
+    boolean awaited = hasNews || (now >= switchedAt && !idle);
+    if (!awaited && now - reportedAt < Math.max(pause, gapMicros)) {
       return null;
     }
     reportedAt = now;

@@ -15,9 +15,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ManyReportsTest {
   private static final long SECOND = 1_000_000;
 
+  /** With the directive that answers it, and its part of the steps. */
+  private static final long BYTES_PER_REPORT = 30_000;
+
   @ParameterizedTest
   @ValueSource(ints = {2_000, 10_000})
-  void theWorkOfASecondDoesNotGrowWithThePartitions(int partitions) {
+  void itsWorkIsBoundedByTheTimeAndThePartitions_notByTheirProduct(int partitions) {
     var cluster = new BusyCluster(partitions);
     cluster.allocatedBytes = 0;
     cluster.messages = 0;
@@ -32,9 +35,15 @@ final class ManyReportsTest {
     }
 
     long micros = cluster.now - repair.createdMicros();
-    assertThat(cluster.messages * SECOND / micros).isLessThan(25_000);
-    assertThat(cluster.directives * SECOND / micros).isLessThan(20_000);
-    assertThat(cluster.allocatedBytes * SECOND / micros).isLessThan(600_000_000);
+    long switchedAt =
+        cluster.partitions.stream().mapToLong(it -> it.switchedAt).max().orElseThrow();
+    assertThat(repair.blockedMicros() - repair.createdMicros()).isLessThan(SECOND / 2);
+    assertThat(repair.doneMicros() - switchedAt).isLessThan(SECOND / 2);
+    // Each partition hears of a few turns in the repair, and answers. The rest has a fixed rate.
+    long allowed = 6L * partitions + 12_000 * micros / SECOND;
+    assertThat(cluster.messages).isLessThan(allowed);
+    assertThat(cluster.directives).isLessThan(allowed);
+    assertThat(cluster.allocatedBytes).isLessThan(BYTES_PER_REPORT * allowed);
   }
 
   @Test

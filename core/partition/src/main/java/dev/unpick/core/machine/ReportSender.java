@@ -49,7 +49,20 @@ final class ReportSender {
   }
 
   boolean isDue(long now) {
-    return Math.abs(now - sentAt) >= Math.max(pauseMicros(), gapMicros);
+    return Math.abs(now - sentAt) >= Math.max(pauseMicros(), news && isAwaited() ? 0 : gapMicros);
+  }
+
+  /**
+   * Whether the next report ends this partition's part in a round trip that the whole cluster waits
+   * for. Those are few, so they need not keep the gap.
+   */
+  private boolean isAwaited() {
+    return last == null
+        || !last.footing
+            .standing()
+            .withoutOpenRepairs()
+            .equals(repairs.standing().withoutOpenRepairs())
+        || (repairs.isSealed() && !repairs.isBounding());
   }
 
   private long pauseMicros() {

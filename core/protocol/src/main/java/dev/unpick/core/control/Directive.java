@@ -113,6 +113,14 @@ public record Directive(
       long lastOddEpoch) {
     public static final Standing NONE = new Standing(0, 0, 0, 0, 0, List.of(), 0);
 
+    /**
+     * All but the open repairs, which change with every order and have no partition do anything.
+     */
+    public Standing withoutOpenRepairs() {
+      return new Standing(
+          blockVersion, lastEpoch, lastDone, released, horizon, List.of(), lastOddEpoch);
+    }
+
     /** If so, an epoch that is not open is closed for good. */
     public boolean hasBegun(long epoch) {
       return epoch <= (Epochs.isOdd(epoch) ? lastOddEpoch : lastEpoch);
