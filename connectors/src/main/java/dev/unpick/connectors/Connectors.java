@@ -38,16 +38,27 @@ public final class Connectors implements AutoCloseable {
       Room room =
           rooms.computeIfAbsent(
               connector.sharesConcurrency() ? "" : attempt.kind(),
-              _ -> new Room(new Semaphore(size, true), new Semaphore(size / 4, true)));
-      return attempt.isRetry() ? List.of(room.retries, room.all) : List.of(room.all);
+              _ ->
+                  new Room(
+                      new Semaphore(size, true),
+                      new Semaphore(size, true),
+                      new Semaphore(size / 4, true)));
+      return switch (attempt.turn()) {
+        case LIVE -> List.of(room.all);
+        case REPAIR -> List.of(room.repairs, room.all);
+        case RETRY -> List.of(room.retries, room.all);
+      };
     }
   }
 
-  /** However many partitions retry, a receiver that hangs leaves room for what is new. */
-  private record Room(Semaphore all, Semaphore retries) {}
-
-  private static final Outcome TOO_LATE =
-      Outcome.notSent("Its deadline passed before it could start", 0);
+  /**
+   * The places at one receiver, for all of the node's partitions.
+   *
+   * @param repairs as many again. A repair's steps can fill every place, but the rest of them wait
+   *     here, so a live attempt gets one of the next places that are free
+   * @param retries a quarter, so that a receiver that hangs leaves room for what is new
+   */
+  private record Room(Semaphore all, Semaphore repairs, Semaphore retries) {}
 
   private final Map<String, Gate> gates = new HashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -157,7 +168,7 @@ public final class Connectors implements AutoCloseable {
     try {
       for (Semaphore permits : gate.permitsFor(attempt)) {
         if (!permits.tryAcquire(microsLeft(attempt), TimeUnit.MICROSECONDS)) {
-          return TOO_LATE;
+          return Outcome.notStarted();
         }
         taken.add(permits);
       }
@@ -165,7 +176,7 @@ public final class Connectors implements AutoCloseable {
         return Outcome.notSent("Its sender lost the lead before it could start", 0);
       }
       admitted = true;
-      return microsLeft(attempt) >= 0 ? gate.connector().carryOut(attempt, leads) : TOO_LATE;
+      return microsLeft(attempt) >= 0 ? gate.connector().carryOut(attempt, leads) : Outcome.notStarted();
     } catch (InterruptedException _) {
       String reason = "The node was stopping";
       return admitted ? Outcome.unknown(reason) : Outcome.notSent(reason, 0);

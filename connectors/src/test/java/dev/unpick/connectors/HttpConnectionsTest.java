@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
-import dev.unpick.testsupport.KnownBug;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -158,14 +157,18 @@ class HttpConnectionsTest {
       for (int i = 0; i < 1000; i++) {
         connectors.dispatch(attempt(Attempt.Verb.VOID, "pay", "void" + i, 1), _ -> {});
       }
-      var before = new ArrayList<>(List.of(arrived.take()));
-      connectors.dispatch(attempt(Attempt.Verb.SEND, "pay", "today", 1), _ -> {});
-      mayAnswer.release(1001);
-      while (!before.getLast().contains("today")) {
+      var before = new ArrayList<String>();
+      while (before.size() < 64) { // No place is kept free.
         before.add(arrived.take());
       }
+      connectors.dispatch(attempt(Attempt.Verb.SEND, "pay", "today", 1), _ -> {});
+      while (!before.getLast().contains("today")) {
+        mayAnswer.release();
+        before.add(arrived.take());
+      }
+      mayAnswer.release(1001);
 
-      KnownBug.stillBreaks(() -> assertThat(before).hasSizeLessThan(200));
+      assertThat(before).hasSizeLessThan(200);
     }
   }
 
@@ -184,6 +187,9 @@ class HttpConnectionsTest {
         "ann",
         "{}",
         verb == Attempt.Verb.VOID ? List.of("sent") : List.of(),
-        Sender.NOW.plusSeconds(60).toEpochMilli() * 1000);
+        Sender.NOW.plusSeconds(60).toEpochMilli() * 1000,
+        number > 1
+            ? Attempt.Turn.RETRY
+            : verb == Attempt.Verb.VOID ? Attempt.Turn.REPAIR : Attempt.Turn.LIVE);
   }
 }

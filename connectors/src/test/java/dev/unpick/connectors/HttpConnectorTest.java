@@ -164,7 +164,7 @@ class HttpConnectorTest {
       assertThat(down.attempt(Verb.SEND, "p", PAYLOAD).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
     }
     assertThat(sender.late().attempt(Verb.SEND, "p", PAYLOAD).kind())
-        .isEqualTo(Outcome.Kind.NOT_SENT);
+        .isEqualTo(Outcome.Kind.NOT_STARTED);
     assertThat(requests).isEmpty();
   }
 

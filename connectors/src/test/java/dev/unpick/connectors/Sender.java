@@ -43,7 +43,8 @@ final class Sender implements AutoCloseable {
         reference,
         Json.write(payload),
         List.of(amends),
-        deadlineMicros);
+        deadlineMicros,
+        Attempt.Turn.LIVE);
   }
 
   Outcome attempt(Attempt.Verb verb, String reference, Object payload, String... amends) {

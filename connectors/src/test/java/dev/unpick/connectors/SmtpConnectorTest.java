@@ -165,7 +165,7 @@ class SmtpConnectorTest {
         Sender plain = new Sender(needsTls);
         Sender late = to(port).late()) {
       assertThat(new Outcome.Kind[] {send(down), send(plain), send(late)})
-          .containsOnly(Outcome.Kind.NOT_SENT);
+          .containsExactly(Outcome.Kind.NOT_SENT, Outcome.Kind.NOT_SENT, Outcome.Kind.NOT_STARTED);
     }
     assertThat(SERVER.getReceivedMessages()).isEmpty();
   }

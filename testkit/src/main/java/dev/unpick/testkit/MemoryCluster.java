@@ -257,7 +257,7 @@ public final class MemoryCluster {
 
   private void carryOut(int group, Attempt attempt, Consumer<OutboxCommand.Attempted> back) {
     if (group(group).wallClock() > attempt.notAfterMicros()) {
-      back.accept(attempt.ended(Outcome.notSent("Its deadline passed before it could start", 0)));
+      back.accept(attempt.ended(Outcome.notStarted()));
     } else if (attempt.target() instanceof Attempt.Inside inside) {
       Group target = group(inside.partition());
       target.commitClock.observe(group(group).commitTime());

@@ -73,7 +73,7 @@ final class CarrierServer implements AutoCloseable {
       case NOT_FOUND -> 404;
       case CUT_SHORT -> 200;
       case REFUSED -> 422;
-      case NOT_SENT -> 429;
+      case NOT_SENT, NOT_STARTED -> 429;
       case UNKNOWN -> 500;
     };
   }

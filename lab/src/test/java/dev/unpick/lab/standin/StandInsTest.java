@@ -33,7 +33,8 @@ class StandInsTest {
         "ann@example.com",
         PAYLOAD,
         List.of(amends),
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        Attempt.Turn.LIVE);
   }
 
   private static Kind carryOut(Connectors connectors, Attempt attempt) {

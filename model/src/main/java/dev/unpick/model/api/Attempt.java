@@ -15,6 +15,7 @@ import java.util.List;
  * @param payload JSON; for a void, that of the effect to be voided
  * @param amends the keys of the sends that this voids, reverses or corrects
  * @param notAfterMicros the wall time after which it must not be started
+ * @param turn how it queues with other partitions' attempts at one connector
  */
 public record Attempt(
     EffectId effect,
@@ -26,7 +27,8 @@ public record Attempt(
     String reference,
     String payload,
     List<String> amends,
-    long notAfterMicros) {
+    long notAfterMicros,
+    Turn turn) {
   /** A host gives up on an attempt this long after its deadline at the latest. */
   public static final long MAX_DURATION_MICROS = 60_000_000;
 
@@ -41,6 +43,16 @@ public record Attempt(
     VOID,
     /** What became of the key. This changes nothing. */
     LOOK_UP
+  }
+
+  /** Whose attempt it is. */
+  public enum Turn {
+    /** A live effect's, which has not failed. */
+    LIVE,
+    /** A repair's step, which has not failed. */
+    REPAIR,
+    /** Either one's, after a failure. */
+    RETRY
   }
 
   /** Who receives it. */
@@ -66,10 +78,6 @@ public record Attempt(
     public Inside in(Era other) {
       return new Inside(partition, handler, inDoubtSinceMicros, payer, other);
     }
-  }
-
-  public boolean isRetry() {
-    return number % (1 << COUNT_BITS) > 1;
   }
 
   public Command.Invoke invocation(Inside inside) {

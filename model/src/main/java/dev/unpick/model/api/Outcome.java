@@ -24,7 +24,9 @@ public record Outcome(Kind kind, String text, long retryAfterMicros) {
     /** A look-up found nothing, which may only mean that the receiver's search is lagging. */
     NOT_FOUND,
     /** The receiver has acted on the key, and its answer broke off. */
-    CUT_SHORT
+    CUT_SHORT,
+    /** Its deadline passed while it waited inside Unpick. That says nothing about the receiver. */
+    NOT_STARTED
   }
 
   public static Outcome done(String answer) {
@@ -45,6 +47,10 @@ public record Outcome(Kind kind, String text, long retryAfterMicros) {
 
   public static Outcome notSent(String reason, long retryAfterMicros) {
     return new Outcome(Kind.NOT_SENT, reason, retryAfterMicros);
+  }
+
+  public static Outcome notStarted() {
+    return new Outcome(Kind.NOT_STARTED, "Its deadline passed before it could start", 0);
   }
 
   public static Outcome unknown(String reason) {

@@ -73,7 +73,7 @@ final class Dispatcher {
       if (now <= attempt.notAfterMicros()) {
         timely.add(attempt);
       } else {
-        ended.add(attempt.ended(Outcome.notSent("Its deadline passed before it could start", 0)));
+        ended.add(attempt.ended(Outcome.notStarted()));
       }
     }
     List<Command.Invoke> calls =

@@ -114,7 +114,7 @@ final class CounterMachine implements Machine {
                     "",
                     "{}",
                     List.of(),
-                    now + 60_000_000)));
+                    now + 60_000_000, Attempt.Turn.LIVE)));
       }
       default -> throw new IllegalStateException("A planted failure");
     }

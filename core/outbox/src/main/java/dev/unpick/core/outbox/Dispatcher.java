@@ -344,7 +344,8 @@ final class Dispatcher {
             operation.subject.reference(),
             operation.payload(),
             operations.amends(entry),
-            clock.toWall(deadline)));
+            clock.toWall(deadline),
+            entry.stage().turn()));
     lane.started(entry.id, entry.stage(), chars, deadline + Attempt.MAX_DURATION_MICROS, now);
     reconciler.launch(entry, host.clock());
   }

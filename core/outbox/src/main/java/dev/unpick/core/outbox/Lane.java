@@ -101,6 +101,9 @@ final class Lane {
   }
 
   void heard(Outcome outcome, long now) {
+    if (outcome.kind() == Outcome.Kind.NOT_STARTED) {
+      return;
+    }
     boolean failed =
         outcome.kind() == Outcome.Kind.NOT_SENT || outcome.kind() == Outcome.Kind.UNKNOWN;
     failuresInARow = failed ? failuresInARow + 1 : 0;

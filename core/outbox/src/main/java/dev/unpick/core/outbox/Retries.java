@@ -18,6 +18,9 @@ final class Retries {
   /** An operation goes to a person once it has failed both this often and for its patience. */
   private static final int MIN_FAILURES = 10;
 
+  /** Attempts that never started are no failures, until they would use up the numbers. */
+  private static final int MOST_EXCUSED_ATTEMPTS = 1 << (Attempt.COUNT_BITS - 1);
+
   private static final long PATIENCE_MICROS = HOURS.toMicros(1);
   private static final long THROTTLED_PATIENCE_MICROS = DAYS.toMicros(3);
   private static final long PENDING_PATIENCE_MICROS = DAYS.toMicros(45);
@@ -120,10 +123,16 @@ final class Retries {
    * @param isInside the receiver is a handler, whose refusal is on record under the key
    */
   static void learn(Operation operation, Outcome outcome, boolean isInside, long now) {
+    if (outcome.kind() == Outcome.Kind.NOT_STARTED && operation.attempts < MOST_EXCUSED_ATTEMPTS) {
+      operation.startedMicros = operation.failures == 0 ? now : operation.startedMicros;
+      operation.dueMicros = now + FIRST_DELAY_MICROS;
+      return;
+    }
     boolean wasLookUp = operation.lookingUp;
     operation.note = outcome.text();
     operation.lookingUp = true;
-    operation.mayResend &= outcome.kind() == Outcome.Kind.NOT_SENT;
+    operation.mayResend &=
+        outcome.kind() == Outcome.Kind.NOT_SENT || outcome.kind() == Outcome.Kind.NOT_STARTED;
     switch (outcome.kind()) {
       case REFUSED -> {
         // A receiver may refuse a repeat for the very reason that it has carried out the first.
@@ -152,7 +161,7 @@ final class Retries {
         // Requests and look-ups take turns, so that neither being broken stops the other.
         operation.lookingUp = !wasLookUp;
       }
-      case NOT_SENT, NOT_FOUND -> operation.lookingUp = !wasLookUp;
+      case NOT_SENT, NOT_FOUND, NOT_STARTED -> operation.lookingUp = !wasLookUp;
       case DONE, CUT_SHORT ->
           throw new IllegalArgumentException("A finished operation is not retried");
     }

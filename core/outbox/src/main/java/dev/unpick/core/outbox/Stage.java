@@ -1,6 +1,7 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.review.Review;
+import dev.unpick.model.api.Attempt;
 import java.util.List;
 
 /** What an effect waits for. Each one that is not settled is in exactly one queue, its stage's. */
@@ -49,6 +50,11 @@ enum Stage {
   /** Whether each {@link Lane} has a queue of its own for this stage. */
   boolean isInLane() {
     return this == READY || this == READY_FOR_REPAIR || this == IN_FLIGHT || isRetry();
+  }
+
+  /** That of an attempt which starts from this stage. */
+  Attempt.Turn turn() {
+    return isRetry() ? Attempt.Turn.RETRY : this == READY ? Attempt.Turn.LIVE : Attempt.Turn.REPAIR;
   }
 
   boolean isRetry() {

@@ -292,6 +292,20 @@ class DeliveryTest {
   }
 
   @Test
+  void hoursInTheNodesOwnQueueAreNoFailureOfTheReceiver() {
+    rig.request(effect(MAIL, "ann", "hello"));
+    for (int minute = 0; minute < 180; minute++) {
+      rig.after(Duration.ofMinutes(1)).forEach(it -> rig.answer(it, Outcome.notStarted()));
+    }
+    Attempt first = rig.next();
+    rig.answer(first, DOWN);
+
+    assertThat(first.turn()).isEqualTo(Attempt.Turn.LIVE);
+    assertThat(rig.soon()).extracting(Attempt::turn).containsExactly(Attempt.Turn.RETRY);
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
   void aReceiverThatStaysDownIsGivenUpOnAndAPersonCanTryAgain() {
     EffectId id = rig.request(effect(MAIL, "ann", "hello"));
     for (int minute = 0; minute < 90; minute++) {

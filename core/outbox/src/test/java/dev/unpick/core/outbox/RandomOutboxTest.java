@@ -158,7 +158,10 @@ class RandomOutboxTest {
     private Outcome receive(Attempt attempt) {
       int luck = calm ? 9 : random.nextInt(10);
       Long acted = actedAt.get(attempt.key());
-      if (luck == 0 || attempt.notAfterMicros() < rig.now) {
+      if (attempt.notAfterMicros() < rig.now) {
+        return Outcome.notStarted();
+      }
+      if (luck == 0) {
         return Outcome.notSent("down", 0);
       }
       if (luck == 1) {
