@@ -9,8 +9,8 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way to one receiver, for one kind of effect. Lanes share nothing but their kind's pace, so a
- * receiver that hangs holds up only its own.
+ * The way to one receiver, for one kind of effect. Lanes share only their kind's pace and a {@link
+ * FlightRoom}, so a receiver that hangs holds up only its own.
  */
 final class Lane {
   /** After this many failures in a row what keeps failing is tried only now and then. */
@@ -37,14 +37,16 @@ final class Lane {
 
   int window;
   final RateLimiter pace;
+  private final FlightRoom.Line room;
   private long excessChars;
   private int retries;
   private int failuresInARow;
   private long lastFailureMicros;
 
-  private record Flight(long giveUpMicros, long excessChars, boolean isRetry) {}
+  private record Flight(long giveUpMicros, long chars, boolean isRetry) {}
 
-  Lane(int number, RateLimiter pace) {
+  Lane(int number, RateLimiter pace, FlightRoom shared) {
+    room = shared.new Line();
     this.number = number;
     this.pace = pace;
   }
@@ -59,6 +61,7 @@ final class Lane {
     return flights.size() < (live ? window : window - window / 4)
         && excessChars < (live ? QuotaMeter.LIMIT : QuotaMeter.LIMIT - QuotaMeter.LIMIT / 4)
         && (!stage.isRetry() || retries < window / (stage == Stage.FAILING ? 8 : 4))
+        && room.hasRoom(live)
         && !resting
         && pace.allows(now);
   }
@@ -74,22 +77,27 @@ final class Lane {
   }
 
   void started(EffectId id, Stage stage, long chars, long giveUpMicros, long now) {
-    var flight = new Flight(giveUpMicros, QuotaMeter.excess(chars), stage.isRetry());
+    add(id, new Flight(giveUpMicros, chars, stage.isRetry()));
+    pace.spend(now);
+  }
+
+  private void add(EffectId id, Flight flight) {
     retries += flight.isRetry ? 1 : 0;
     flights.put(id, flight);
-    excessChars += flight.excessChars;
-    pace.spend(now);
+    excessChars += QuotaMeter.excess(flight.chars);
+    room.take(flight.chars);
   }
 
   /** An earlier leader's attempt may or may not have left. Its time is up at once. */
   void inherit(EffectId id) {
-    flights.put(id, new Flight(Long.MIN_VALUE, 0, false));
+    add(id, new Flight(Long.MIN_VALUE, 0, false));
   }
 
   void landed(EffectId id) {
     Flight flight = flights.remove(id);
     if (flight != null) {
-      excessChars -= flight.excessChars;
+      excessChars -= QuotaMeter.excess(flight.chars);
+      room.giveBack(flight.chars);
       retries -= flight.isRetry ? 1 : 0;
     }
   }

@@ -29,6 +29,7 @@ final class Lanes {
   private final Catalog catalog;
   private final Deployment service;
   private final Kinds kinds;
+  private final FlightRoom room;
   private final Register<List<Name>> names;
   private final List<Lane> byNumber = new ArrayList<>();
   private final Map<Name, Lane> byName = new HashMap<>();
@@ -40,6 +41,7 @@ final class Lanes {
     this.kinds = kinds;
     this.catalog = catalog;
     this.service = service;
+    room = new FlightRoom(staging);
     Codec<List<Name>> codec =
         new Codec<>(
             (out, all) -> out.list(all, (o, name) -> o.text(name.kind).number(name.partition)),
@@ -51,7 +53,8 @@ final class Lanes {
   }
 
   private Lane add(Name name) {
-    var lane = new Lane(byNumber.size(), paces.computeIfAbsent(name.kind, _ -> new RateLimiter()));
+    RateLimiter pace = paces.computeIfAbsent(name.kind, _ -> new RateLimiter());
+    var lane = new Lane(byNumber.size(), pace, room);
     byNumber.add(lane);
     byName.put(name, lane);
     return lane;

@@ -292,6 +292,26 @@ class DeliveryTest {
   }
 
   @Test
+  void attemptsAtManySilentReceiversStayWithinTheLeadersMemory_andEachReceiverGetsSome() {
+    rig.memory = 2 << 20;
+    rig.catalog = Rig.catalog(64, CHARGE, Rig.POSTING);
+    rig.restart();
+    String text = "x".repeat(5000);
+    IntStream.range(0, 1500).forEach(n -> rig.request(effect(Rig.POSTING, "n" + n, n + text)));
+    rig.request(effect(CHARGE, "ann", "10"));
+    List<Attempt> flying = rig.soon();
+
+    assertThat(flying.stream().mapToLong(it -> it.payload().length()).sum()).isLessThan(3 << 20);
+    assertThat(flying.stream().map(Attempt::target).distinct()).hasSize(64 + 1);
+    int delivered = 0;
+    for (; !flying.isEmpty(); flying = rig.soon()) {
+      flying.forEach(attempt -> rig.answer(attempt, DONE));
+      delivered += flying.size();
+    }
+    assertThat(delivered).isEqualTo(1501);
+  }
+
+  @Test
   void hoursInTheNodesOwnQueueAreNoFailureOfTheReceiver() {
     rig.request(effect(MAIL, "ann", "hello"));
     for (int minute = 0; minute < 180; minute++) {

@@ -89,6 +89,7 @@ final class Rig implements OutboxHost {
   Catalog catalog = catalog(MAIL, LABEL, CHARGE, POSTING, FAX, SMS);
   long now = 1_900_000_000_000_000L;
   long repair;
+  long memory = Long.MAX_VALUE;
   Outbox outbox;
 
   private final Map<EffectId, Action> actions = new HashMap<>();
@@ -121,11 +122,15 @@ final class Rig implements OutboxHost {
   }
 
   static Catalog catalog(EffectKind<?>... kinds) {
+    return catalog(2, kinds);
+  }
+
+  static Catalog catalog(int ledgers, EffectKind<?>... kinds) {
     var shop = Service.named("shop");
     Arrays.stream(kinds).forEach(shop::effect);
     return new Catalog()
         .add(shop.build(), 1)
-        .add(Service.named("ledger").handler(Handler.of(POST, 1, (_, _) -> {})).build(), 2);
+        .add(Service.named("ledger").handler(Handler.of(POST, 1, (_, _) -> {})).build(), ledgers);
   }
 
   static Run.Effect effect(EffectKind<Note> kind, String reference, String text) {
@@ -139,7 +144,7 @@ final class Rig implements OutboxHost {
   /** A new leader, which knows only what is committed. Its cache is tiny, to exercise the codec. */
   void restart() {
     dispatched.clear();
-    staging = new Staging(store, ++term, 4);
+    staging = new Staging(store, ++term, 4, () -> memory);
     outbox = new Outbox(staging, new Outputs(1), catalog, 1, Settings.defaults("rig"), this);
     outbox.leadAs(tenure);
     for (Review.Kind kind : Review.Kind.values()) {
@@ -367,7 +372,7 @@ final class Rig implements OutboxHost {
 
   /** Leaves entries as those of format 2 are read, in a store that has just been converted. */
   void upgrade(EffectId... ids) {
-    staging = new Staging(store, ++term, 4);
+    staging = new Staging(store, ++term, 4, () -> memory);
     var book = new OutboxStore(staging, 1, this::lostTime);
     for (EffectId id : ids) {
       Entry entry = book.findOrDelivered(id);

@@ -316,6 +316,11 @@ public final class Staging {
     sealsSinceTrim = 0;
   }
 
+  /** The leader's share of its node's heap, just now. */
+  public long memory() {
+    return memory.getAsLong();
+  }
+
   /** What each of a leader's links may have on its way to all peers together. */
   public long packetBytes() {
     return Math.max(memory.getAsLong() / PACKETS_PART, LEAST_PACKET_BYTES);
