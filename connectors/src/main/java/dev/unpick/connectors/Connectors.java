@@ -176,7 +176,9 @@ public final class Connectors implements AutoCloseable {
         return Outcome.notSent("Its sender lost the lead before it could start", 0);
       }
       admitted = true;
-      return microsLeft(attempt) >= 0 ? gate.connector().carryOut(attempt, leads) : Outcome.notStarted();
+      return microsLeft(attempt) >= 0
+          ? gate.connector().carryOut(attempt, leads)
+          : Outcome.notStarted();
     } catch (InterruptedException _) {
       String reason = "The node was stopping";
       return admitted ? Outcome.unknown(reason) : Outcome.notSent(reason, 0);

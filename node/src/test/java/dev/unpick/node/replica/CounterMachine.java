@@ -114,7 +114,8 @@ final class CounterMachine implements Machine {
                     "",
                     "{}",
                     List.of(),
-                    now + 60_000_000, Attempt.Turn.LIVE)));
+                    now + 60_000_000,
+                    Attempt.Turn.LIVE)));
       }
       default -> throw new IllegalStateException("A planted failure");
     }

@@ -4,7 +4,8 @@ import dev.unpick.core.state.Staging;
 
 /**
  * The memory that one leader's attempts in flight may take, in all of its lanes. A busy lane can
- * have all of it. Each of the others then still gets an equal part on top, and one attempt at least.
+ * have all of it. Each of the others then still gets an equal part on top, and one attempt at
+ * least.
  */
 final class FlightRoom {
   /** What an attempt takes beside its texts, here and in the host. */

@@ -42,12 +42,12 @@ final class LogState {
                 out.list(marks, (o, it) -> o.number(it.version).fixed(it.high).fixed(it.low)),
             in -> in.list(i -> new Mark(i.number(), i.fixed(), i.fixed())));
 
-    private Mark after(Change change) {
+    private Mark after(long next, byte[] change) {
       try {
         var sha = MessageDigest.getInstance("SHA-256");
         sha.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
-        var hash = ByteBuffer.wrap(sha.digest(Change.CODEC.encode(change)));
-        return new Mark(change.version(), hash.getLong(), hash.getLong());
+        var hash = ByteBuffer.wrap(sha.digest(change));
+        return new Mark(next, hash.getLong(), hash.getLong());
       } catch (NoSuchAlgorithmException e) {
         throw new IllegalStateException("Every JDK has SHA-256", e);
       }
@@ -157,11 +157,13 @@ final class LogState {
 
   LogState after(Change change) {
     LogState before = change.whole() ? EMPTY : this;
-    Mark next = before.mark.after(change);
+    byte[] bytes = Change.CODEC.encode(change);
+    Mark next = before.mark.after(change.version(), bytes);
     synchronized (KNOWN) {
       LogState state = known(next);
       if (state == null) {
-        state = new LogState(before, change, next);
+        // As a store would give it, whoever comes first. That is also its smallest form.
+        state = new LogState(before, Change.CODEC.decode(bytes), next);
         KNOWN.remove(next); // A put would keep an equal key that no state holds.
         KNOWN.put(next, new WeakReference<>(state));
       }

@@ -34,8 +34,7 @@ final class SharedClocks {
   Map<Integer, Long> read(Decoder in, boolean hasNumber) {
     int number = hasNumber ? in.count() : numbered.size();
     if (number == numbered.size()) {
-      Map<Integer, Long> read =
-          Collections.unmodifiableMap(in.map(Decoder::count, Decoder::number));
+      Map<Integer, Long> read = new PartitionClocks(in.map(Decoder::count, Decoder::number));
       Map<Integer, Long> known = KNOWN.computeIfAbsent(read, WeakReference::new).get();
       numbered.add(known == null ? read : known);
     }

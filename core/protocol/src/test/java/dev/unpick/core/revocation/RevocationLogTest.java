@@ -8,6 +8,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Tables;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,18 @@ final class RevocationLogTest {
 
     assertThat(new RevocationLog(new Staging(store, 2, 16)).current())
         .isSameAs(coordinator.log.current());
+  }
+
+  @Test
+  void anOrdersClocksAreKeptInTheirSmallForm() {
+    var cuts = Map.of(300, 7L, 2, 9L);
+    var ranged = new Ruling.Revoke("bot", 5, 6, null, cuts, null, null, null, null);
+    var inForce = List.of(new PrincipalState.InForce(1, ranged));
+    coordinator.log.append(List.of(new PrincipalState("bot", 1, 1, inForce)));
+    Ruling.Revoke kept = coordinator.log.current().of("bot").revocations().getFirst();
+
+    assertThat(kept).isEqualTo(ranged).hasSameHashCodeAs(ranged);
+    assertThat(kept.cuts()).isInstanceOf(PartitionClocks.class).doesNotContainKey(3);
   }
 
   private void block(int names) {
