@@ -93,6 +93,10 @@ final class BatchTimer {
     return load.gapNanos() > CROWDED_GAP_NANOS / 2;
   }
 
+  boolean hasSpareTime() {
+    return load.hasSpareTime();
+  }
+
   boolean sharesCores() {
     return load.sharesCores();
   }

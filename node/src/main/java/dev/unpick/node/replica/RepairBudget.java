@@ -3,12 +3,16 @@ package dev.unpick.node.replica;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.node.config.Cluster;
+import java.util.function.BooleanSupplier;
 
 /**
  * How many cores a node's repairs may use. It follows the mean time that live requests take in the
  * node's leaders: while that is much longer than it was with no repair, and jobs wait for cores,
  * the budget shrinks. Otherwise it grows. All else that a repair costs, in log entries, merges and
  * flushes, comes from its jobs, and so shrinks with it. There is a floor, so a repair always ends.
+ *
+ * <p>A job may exceed the budget at any moment at which the replicas' shared threads have time to
+ * spare. They run the live writes, and also the merges and the applying that jobs cause.
  */
 final class RepairBudget {
 
@@ -42,11 +46,18 @@ final class RepairBudget {
   /** Jobs may run ahead of the budget by this much of one core's time. */
   private static final long BURST_NANOS = 10_000_000;
 
+  /** Jobs that have used spare time must not use up the floor for longer. */
+  private static final long MOST_DEBT_NANOS = 250_000_000;
+
+  /** How soon a job that waits asks again. Spare time comes and goes with each beat. */
+  private static final long ASKING_NANOS = 2_000_000;
+
   private final int mostCores;
   private final int nodeCores;
   private volatile double share;
   private final long startedAt;
   private volatile double cores;
+  private volatile BooleanSupplier hasSpareTime = () -> false;
   private long periodEnd;
   private long lastJobAt;
   private volatile long lastDraftAt;
@@ -89,6 +100,10 @@ final class RepairBudget {
     share = percent / 100.0;
   }
 
+  void exceedWhile(BooleanSupplier spareTime) {
+    hasSpareTime = spareTime;
+  }
+
   /** A live request has been answered after this long in the leader. */
   synchronized void served(long nanos, long now) {
     adapt(now);
@@ -115,17 +130,19 @@ final class RepairBudget {
     return now - lastDraftAt < BETWEEN_DRAFTS_NANOS || isInUse(now);
   }
 
-  /** When a job that is ready now may start. */
+  /** Now if a job may start, and otherwise when to ask again. */
   synchronized long startAt(long now) {
     adapt(now);
     lastJobAt = now;
     paidUntil = now - paidUntil > BURST_NANOS ? now - BURST_NANOS : paidUntil;
-    if (cores >= mostCores || paidUntil - now < 0) {
+    if (cores >= mostCores || paidUntil - now <= 0 || hasSpareTime.getAsBoolean()) {
       return now;
     }
-    throttledNanos += paidUntil - (throttledUntil - now > 0 ? throttledUntil : now);
-    throttledUntil = paidUntil;
-    return paidUntil;
+    if (throttledUntil - now <= 0) {
+      throttledUntil = now + Math.min(paidUntil - now, ASKING_NANOS);
+      throttledNanos += throttledUntil - now;
+    }
+    return throttledUntil;
   }
 
   /** For how long it has made a job wait, in all. */
@@ -138,6 +155,7 @@ final class RepairBudget {
     lastJobAt = now;
     // One very long job must not silence the next for longer.
     paidUntil += cores >= mostCores ? 0 : (long) (Math.min(nanos, 4 * PERIOD_NANOS) / cores);
+    paidUntil = now + Math.min(paidUntil - now, MOST_DEBT_NANOS);
   }
 
   /** A job has used so much CPU time, and has taken so long. */

@@ -30,6 +30,9 @@ final class RepairWorkers implements AutoCloseable {
   private static final int LEAST_THREADS = 3;
   private static final int SHARED_CORES_MULTIPLE = 4;
 
+  /** The leaders that have jobs divide so many among them, but each may have one. */
+  private static final int JOBS_PER_THREAD = 6;
+
   /** What a job that needs no room of its own may hold, with what it was given. */
   private static final long BYTES_PER_JOB = 2 * Quota.PAGE_BYTES;
 
@@ -93,6 +96,9 @@ final class RepairWorkers implements AutoCloseable {
   /** The jobs of hot keys that have been let past the queue, and have not ended. */
   private final AtomicInteger favoured = new AtomicInteger();
 
+  /** How many machines have a job that waits or runs. */
+  private final AtomicInteger busyLeaders = new AtomicInteger();
+
   private final int size;
   private final boolean sharesCores;
   private boolean started;
@@ -128,16 +134,24 @@ final class RepairWorkers implements AutoCloseable {
   /** For one machine. The callback follows each of its jobs, on the job's thread. */
   Workers forMachine(int group, HeapRoom.Share share, MemoryPool.Loan loan, Runnable finished) {
     return new Workers() {
-      // More than can run, so that no thread waits for a merge, if there is memory for them.
+      /** Its jobs that wait or run. */
+      private final AtomicInteger jobs = new AtomicInteger();
+
+      // A job has its keys to itself while it waits, so many leaders must not make a long queue.
       @Override
       public int width() {
-        return Math.clamp(memory() / BYTES_PER_JOB, 2, (int) Math.ceil(budget.cores()) + 2);
+        return Math.clamp(JOBS_PER_THREAD * size / Math.max(1, busyLeaders.get()), 1, mostWidth());
+      }
+
+      // More than can run, so that no thread waits for a merge, if there is memory for them.
+      private int mostWidth() {
+        return Math.clamp(memory() / BYTES_PER_JOB, 2, size + 2);
       }
 
       // A node runs one job with room at a time, so ordinary ones must seldom need it.
       @Override
       public long jobBytes() {
-        return Math.max(BYTES_PER_JOB, memory() / width()) / 2;
+        return Math.max(BYTES_PER_JOB, memory() / mostWidth()) / 2;
       }
 
       @Override
@@ -147,14 +161,27 @@ final class RepairWorkers implements AutoCloseable {
 
       @Override
       public void start(Runnable job) {
-        loan.use(1);
-        add(ordinary, group, share, job, finished);
+        enter(ordinary, job);
       }
 
       @Override
       public void startUrgent(Runnable job) {
+        enter(urgent, job);
+      }
+
+      private void enter(Queue<Job> queue, Runnable job) {
         loan.use(1);
-        add(urgent, group, share, job, finished);
+        busyLeaders.addAndGet(jobs.getAndIncrement() == 0 ? 1 : 0);
+        add(
+            queue,
+            new Job(
+                group,
+                share,
+                () -> {
+                  job.run();
+                  busyLeaders.addAndGet(jobs.decrementAndGet() == 0 ? -1 : 0);
+                  finished.run();
+                }));
       }
 
       @Override
@@ -221,8 +248,7 @@ final class RepairWorkers implements AutoCloseable {
     worker.thread.start();
   }
 
-  private void add(
-      Queue<Job> queue, int group, HeapRoom.Share owner, Runnable job, Runnable finished) {
+  private void add(Queue<Job> queue, Job job) {
     lock.lock();
     try {
       // Most nodes never repair anything.
@@ -230,14 +256,7 @@ final class RepairWorkers implements AutoCloseable {
         startWorker();
       }
       started = true;
-      queue.add(
-          new Job(
-              group,
-              owner,
-              () -> {
-                job.run();
-                finished.run();
-              }));
+      queue.add(job);
       if (!idle.isEmpty()) {
         idle.pop().signal();
       }
@@ -266,7 +285,7 @@ final class RepairWorkers implements AutoCloseable {
           return ordinary.remove();
         }
         idle.push(added);
-        var _ = added.awaitNanos(Math.min(wait, RepairBudget.PERIOD_NANOS));
+        var _ = added.awaitNanos(wait);
         idle.remove(added);
       }
       return null;

@@ -25,12 +25,22 @@ final class ReplicaThreads implements AutoCloseable {
   /** More than there are cores, since a replica also waits for its disk. */
   static ReplicaThreads forThisMachine(NodeLoad load) {
     int limit = Math.max(LEAST_THREADS, 2 * Runtime.getRuntime().availableProcessors());
-    return new ReplicaThreads(limit, load::beatNanos);
+    var threads = new ReplicaThreads(limit, load::beatNanos);
+    load.watch(threads::haveTimeToSpare);
+    return threads;
   }
 
   /** For one of so many replicas. */
   synchronized Slot assign(long replicas) {
     return replicas <= limit && own < limit ? new OwnThread("replica-" + own++) : shared.newSlot();
+  }
+
+  /**
+   * Whether replicas share threads, and those leave half of the cores to others just now. There are
+   * two threads for each core.
+   */
+  boolean haveTimeToSpare() {
+    return shared.keepsUpOn(limit / 4);
   }
 
   /** Each thread ends once its replicas have had their last turns. */

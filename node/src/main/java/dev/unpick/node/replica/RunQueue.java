@@ -26,6 +26,9 @@ final class RunQueue implements AutoCloseable {
   /** If no turn ends for so long, all threads are stuck in services, and another is started. */
   private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A turn that has waited this much beyond its beat shows that the threads are behind. */
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   private final int limit;
   private final LongSupplier beatNanos;
   private final Thread beater =
@@ -56,6 +59,15 @@ final class RunQueue implements AutoCloseable {
     return new Shared(slots++);
   }
 
+  /** Whether it has replicas, no turn is late, and at most so many threads are at work. */
+  synchronized boolean keepsUpOn(int threads) {
+    Shared first = ready.peek();
+    return started > 0
+        && workers - idle.size() <= threads
+        && (first == null
+            || System.nanoTime() - first.readyNanos <= beatNanos.getAsLong() + LATE_NANOS);
+  }
+
   /** The threads end once each replica has had its last turn. */
   @Override
   public synchronized void close() {
@@ -66,6 +78,7 @@ final class RunQueue implements AutoCloseable {
   private final class Shared extends Slot implements Comparable<Shared> {
     private final int number;
     private long dueNanos;
+    private long readyNanos;
     private boolean sleeps;
     private boolean wasQuick;
 
@@ -95,7 +108,7 @@ final class RunQueue implements AutoCloseable {
   /** Returns who is to be woken, as does the next. */
   private synchronized @Nullable Thread enter(Shared slot) {
     started++;
-    ready.add(slot);
+    makeReady(slot);
     return call();
   }
 
@@ -106,9 +119,14 @@ final class RunQueue implements AutoCloseable {
     }
     sleeping.remove(slot);
     slot.sleeps = false;
-    ready.add(slot);
+    makeReady(slot);
     long beat = beatNanos.getAsLong();
     return beat == 0 ? call() : beatBy(System.nanoTime() + beat);
+  }
+
+  private void makeReady(Shared slot) {
+    slot.readyNanos = System.nanoTime();
+    ready.add(slot);
   }
 
   private @Nullable Thread beatBy(long nanos) {
@@ -160,7 +178,7 @@ final class RunQueue implements AutoCloseable {
     }
     while (!sleeping.isEmpty() && sleeping.first().dueNanos - now <= 0) {
       sleeping.first().sleeps = false;
-      ready.add(sleeping.removeFirst());
+      makeReady(sleeping.removeFirst());
     }
     long beat = beatNanos.getAsLong();
     if (!ready.isEmpty() && idle.isEmpty() && now - progressNanos > STUCK_NANOS) {
@@ -229,7 +247,7 @@ final class RunQueue implements AutoCloseable {
         if (sleep == Slot.DONE) {
           started--;
         } else if (sleep <= 0 || slot.woken) {
-          ready.add(slot);
+          makeReady(slot);
         } else {
           slot.dueNanos = progressNanos + sleep;
           slot.sleeps = true;

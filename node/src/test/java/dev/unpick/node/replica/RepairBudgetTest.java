@@ -112,7 +112,8 @@ class RepairBudgetTest {
     serve(50, true);
     long start = now;
     for (int job = 0; job < 1000; job++) {
-      now = budget.startAt(now) + 2 * MILLISECOND;
+      awaitStart();
+      now += 2 * MILLISECOND;
       budget.spent(2 * MILLISECOND, now);
       budget.served(50 * MILLISECOND, now);
     }
@@ -127,7 +128,31 @@ class RepairBudgetTest {
     serve(50, true);
     budget.spent(60_000 * MILLISECOND, now);
 
-    assertThat(budget.startAt(now) - now).isBetween(1L, RepairBudget.QUIET_NANOS / 2);
+    assertThat(awaitStart()).isBetween(1L, RepairBudget.QUIET_NANOS / 2);
+  }
+
+  @Test
+  void jobsUseSpareTimeBeyondTheFloor_andSoonHaveTheFloorAgain() {
+    serve(2, false);
+    serve(50, true);
+    budget.exceedWhile(() -> true);
+    for (int job = 0; job < 1000; job++) {
+      assertThat(awaitStart()).isZero();
+      budget.spent(10 * MILLISECOND, now);
+    }
+
+    budget.exceedWhile(() -> false);
+    assertThat(awaitStart()).isBetween(1L, RepairBudget.QUIET_NANOS / 2);
+  }
+
+  /** Returns how long a job has had to wait, while requests were slow. */
+  private long awaitStart() {
+    long since = now;
+    for (long next; (next = budget.startAt(now)) != now; ) {
+      now = next;
+      budget.served(50 * MILLISECOND, now);
+    }
+    return now - since;
   }
 
   @Test

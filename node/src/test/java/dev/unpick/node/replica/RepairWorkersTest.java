@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 final class RepairWorkersTest {
   private static final int THREADS = 4;
+  private static final int LEADERS = 80;
 
   @Test
   void aJobNeedsNoRoomWhileAllOfItsLeadersFitThatOnesMemory() {
@@ -22,6 +23,28 @@ final class RepairWorkersTest {
 
       assertThat(workers.jobBytes()).isGreaterThan(Quota.PAGE_BYTES);
       assertThat(workers.jobBytes() * workers.width()).isLessThanOrEqualTo(workers.memory());
+    }
+  }
+
+  @Test
+  void manyLeadersGetOneJobEach_untilMostHaveEnded() throws InterruptedException {
+    var release = new Semaphore(0);
+    var ended = new Semaphore(0);
+    try (var pool =
+        new RepairWorkers(2 * THREADS, false, new HeapRoom(1, HeapRoom.USUAL_PATIENCE))) {
+      HeapRoom.Share share = pool.newShare();
+      MemoryPool.Loan loan = new MemoryPool(0, 1, 1).open(() -> {});
+      Workers one = pool.forMachine(0, share, loan, () -> {});
+      int alone = one.width();
+      for (int group = 1; group <= LEADERS; group++) {
+        pool.forMachine(group, share, loan, ended::release).start(release::acquireUninterruptibly);
+      }
+      int inACrowd = one.width();
+      release.release(LEADERS);
+      ended.acquire(LEADERS);
+
+      assertThat(inACrowd).isOne();
+      assertThat(one.width()).isEqualTo(alone).isGreaterThan(1);
     }
   }
 

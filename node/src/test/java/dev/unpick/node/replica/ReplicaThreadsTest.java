@@ -3,6 +3,7 @@ package dev.unpick.node.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,31 @@ class ReplicaThreadsTest {
     }
 
     assertThat(used).hasSizeLessThan(10);
+  }
+
+  @Test
+  void thereIsTimeToSpareOnlyWhileFewSharedThreadsAreAtWork() {
+    var thaw = new Semaphore(0);
+    var busy = new Semaphore(0);
+    try (var threads = new ReplicaThreads(8, () -> 0)) {
+      var spare = new ArrayList<>(List.of(threads.haveTimeToSpare()));
+      for (int replica = 0; replica < 3; replica++) {
+        var _ =
+            threads
+                .assign(MANY)
+                .start(
+                    () -> {
+                      busy.release();
+                      thaw.acquireUninterruptibly();
+                      return Slot.DONE;
+                    });
+        busy.acquireUninterruptibly();
+        spare.add(threads.haveTimeToSpare());
+      }
+      thaw.release(3);
+
+      assertThat(spare).containsExactly(false, true, true, false);
+    }
   }
 
   @Test

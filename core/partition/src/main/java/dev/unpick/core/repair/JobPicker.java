@@ -62,6 +62,11 @@ final class JobPicker {
         : drafter.next(scouting.end(queue), scouting.width(), through, frontier, scouting.safe());
   }
 
+  /** For the keys whose switch live work waits for. */
+  Jobs.@Nullable Job nextAwaited() {
+    return publisher.isAwaited() ? publisher.next(history.committedThrough(clock.read())) : null;
+  }
+
   /** Messages go first: drafting without them would only have to be done again. */
   Jobs.@Nullable Job next(Position frontier, boolean alone, long now) {
     long through = history.committedThrough(clock.read());

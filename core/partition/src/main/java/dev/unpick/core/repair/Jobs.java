@@ -84,6 +84,11 @@ final class Jobs {
     return underway.size() < workers.width();
   }
 
+  /** One place more is kept for a job that live work waits for. */
+  boolean hasRoomForAwaited() {
+    return underway.size() <= workers.width();
+  }
+
   /** The last batch that every job which is yet to be merged is sure to have found in the store. */
   long seenByAll() {
     return underway.isEmpty() ? staging.committedBatch() : underway.getFirst().prefetched.since;

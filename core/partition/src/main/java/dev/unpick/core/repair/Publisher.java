@@ -36,7 +36,10 @@ import org.jspecify.annotations.Nullable;
  * to their repaired ones, so nobody sees a state in between.
  */
 final class Publisher {
-  private static final int ITEMS_PER_SLICE_STEP = 16;
+  private static final int ITEMS_PER_SLICE_STEP = 8;
+
+  /** A key that is switching is due at the start, where an outage may hold the frontier. */
+  private static final Position AFTER_SWITCHING = Position.START.successor();
 
   private final Parts parts;
   private final long epoch;
@@ -181,12 +184,20 @@ final class Publisher {
     return seal.order();
   }
 
-  /** A job for the keys that the frontier has passed, if there are any. */
+  /** Whether live work waits for a key that no job has. */
+  boolean isAwaited() {
+    return due.hasAnyBefore(AFTER_SWITCHING);
+  }
+
+  /**
+   * A job for the keys that the frontier has passed, if there are any. Those that live work waits
+   * for get one to themselves, which passes the other partitions' jobs.
+   */
   Jobs.@Nullable Job next(long through) {
     reviewWaiting();
     Position frontier = cleared();
-    // A key that is switching is due at the start, where an outage may hold the frontier.
-    Position bound = Position.max(frontier, Position.START.successor());
+    boolean awaited = isAwaited();
+    Position bound = awaited ? AFTER_SWITCHING : frontier;
     int items = ITEMS_PER_SLICE_STEP * parts.settings().sliceSteps();
     if (!due.hasAnyBefore(frontier)) {
       keys.loadDue(frontier, items / 2).forEach(this::place);
@@ -216,7 +227,7 @@ final class Publisher {
     hasMore = due.hasAnyBefore(frontier);
     return leases.isEmpty()
         ? partial.next(through, this.frontier.get())
-        : new PublishJob(contexts.forJob(through), frontier, leases, steps, items);
+        : new PublishJob(contexts.forJob(through), frontier, leases, steps, items, awaited);
   }
 
   /** Behind a key with many rows left, another would get no turn, and stay fenced meanwhile. */
@@ -303,6 +314,7 @@ final class Publisher {
     private final List<Lease> leases;
     private final List<Publication.Progress> steps;
     private final int items;
+    private final boolean awaited;
     private final List<Publication> publications = new ArrayList<>();
     private final Queue<Slice> slices = new ArrayDeque<>();
     private int merged;
@@ -319,7 +331,9 @@ final class Publisher {
         Position frontier,
         List<Lease> leases,
         List<Publication.Progress> steps,
-        int items) {
+        int items,
+        boolean awaited) {
+      this.awaited = awaited;
       this.setting = setting;
       this.frontier = frontier;
       this.leases = leases;
@@ -330,7 +344,7 @@ final class Publisher {
 
     @Override
     public boolean isUrgent() {
-      return true;
+      return awaited;
     }
 
     @Override

@@ -316,6 +316,10 @@ public final class RepairAttempt {
             && (job = own.picker.next(own.frontier.get(), isAlone(), now)) != null; ) {
       own.jobs.start(job, job.isUrgent() || overtakes());
     }
+    Jobs.Job awaited = own.jobs.hasRoomForAwaited() ? own.picker.nextAwaited() : null;
+    if (awaited != null) {
+      own.jobs.start(awaited);
+    }
     return (scanned || own.jobs.hasFinished() || own.scouting.hasWork()) && !growth.isFull();
   }
 
