@@ -11,6 +11,15 @@ public interface PeerSnapshot {
     void accept(Path file) throws IOException;
   }
 
+  /** The listener has no room for the snapshot now. The leader goes on offering it. */
+  final class Postponed extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public Postponed(String reason) {
+      super(reason);
+    }
+  }
+
   /** Each file's name and checksum. */
   Map<String, String> files();
 
@@ -19,6 +28,12 @@ public interface PeerSnapshot {
    * stays until a fetch has ended.
    */
   Path kept();
+
+  /** How many bytes of a file are here already, and so would take no more of the disk. */
+  long held(String name) throws IOException;
+
+  /** Deletes all that this and earlier fetches have got. The build must then fail. */
+  void discard() throws IOException;
 
   /**
    * Puts a file, durably, into the folder of the snapshot that is being built. What an interrupted

@@ -1,5 +1,6 @@
 package dev.unpick.testkit;
 
+import dev.unpick.core.DiskRoom;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class Group {
   /** It travels with all that the group sends, as between nodes. */
   final CommitClock commitClock = new CommitClock();
+
+  DiskRoom diskRoom = DiskRoom.ENOUGH;
 
   private final MemoryCluster cluster;
   private final int number;
@@ -159,6 +162,7 @@ public final class Group {
                         wallClock(),
                         workers);
                 machine.resumed(lineage, 0, wallClock());
+                machine.checkRoomWith(() -> diskRoom);
                 machine.checkDeploymentsWith(
                     it -> knownDeployment == null || it == 0 || it == knownDeployment);
                 if (rebooted) {

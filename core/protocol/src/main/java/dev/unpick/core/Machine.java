@@ -5,6 +5,7 @@ import dev.unpick.model.api.Command;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The leader's side of one group. It has no threads, sockets, files or clocks: one thread of its
@@ -46,6 +47,9 @@ public interface Machine {
    * pass in, or 0. A host that queues messages calls it at the start.
    */
   default void checkBacklogWith(LongSupplier unreadMicros) {}
+
+  /** Takes a measure of its group's disks. A host with disks calls it at the start. */
+  default void checkRoomWith(Supplier<DiskRoom> room) {}
 
   /** Takes a command. Exactly one {@link Output.Respond} with its ticket follows, now or later. */
   void submit(long ticket, Command command, long now);

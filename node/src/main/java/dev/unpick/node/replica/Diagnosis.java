@@ -7,17 +7,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a running replica's log and files say of it.
  *
- * @param fetching whether it is fetching a snapshot
+ * @param fetch how its fetch of a snapshot stands, if it has one
  * @param damage what its scrubber has found
  */
-record Diagnosis(LogStatus raft, boolean fetching, @Nullable Exception damage) {
+record Diagnosis(LogStatus raft, @Nullable String fetch, @Nullable Exception damage) {
   State state(boolean isServing) {
     return switch (raft.disk()) {
       case HUNG, SUPERSEDED -> State.FAILED;
       case UNPROVEN -> State.UNPROVEN;
       case CATCHING_UP -> State.CATCHING_UP;
       case CURRENT ->
-          fetching ? State.CATCHING_UP : raft.leads() && isServing ? State.LEADER : State.FOLLOWER;
+          fetch != null
+              ? State.CATCHING_UP
+              : raft.leads() && isServing ? State.LEADER : State.FOLLOWER;
     };
   }
 
@@ -34,8 +36,8 @@ record Diagnosis(LogStatus raft, boolean fetching, @Nullable Exception damage) {
         if (!raft.members().contains(raft.node())) {
           yield "It is not a member of its group";
         }
-        if (fetching) {
-          yield "It is fetching a snapshot";
+        if (fetch != null) {
+          yield fetch;
         }
         yield damage == null ? null : "It waits to be rebuilt: " + damage.getMessage();
       }

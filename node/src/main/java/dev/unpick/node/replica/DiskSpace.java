@@ -11,8 +11,6 @@ import org.slf4j.LoggerFactory;
 final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
 
-  private static final long MAX_RESERVE_BYTES = 256 << 20;
-
   private final FileStore disk;
   private final String node;
   private volatile @Nullable String shortage;
@@ -33,23 +31,24 @@ final class DiskSpace {
     return new NodeReport.Disk(totalBytes, freeBytes, shortage != null, reclaiming);
   }
 
-  static long reserveOf(long totalBytes) {
-    return Math.min(MAX_RESERVE_BYTES, totalBytes / 20);
+  static String describe(String node, long reserveBytes) {
+    return "The disk of " + node + " has under " + (reserveBytes >> 20) + " MiB free";
   }
 
-  void measure() {
+  /** Any thread may measure. */
+  synchronized NodeReport.Disk measure() {
     try {
       totalBytes = disk.getTotalSpace();
       freeBytes = disk.getUsableSpace();
-      long reserve = reserveOf(totalBytes);
+      long reserve = report(false).reserveBytes();
       boolean full = freeBytes < reserve;
       if (full && shortage == null) {
         LOG.warn("The data disk is nearly full. Writes are refused until there is room");
       }
-      shortage =
-          full ? "The disk of " + node + " has under " + (reserve >> 20) + " MiB free" : null;
+      shortage = full ? describe(node, reserve) : null;
     } catch (IOException e) {
       shortage = "The disk of " + node + " cannot be read: " + e.getMessage();
     }
+    return report(false);
   }
 }

@@ -60,6 +60,11 @@ final class LogGrowth {
     return appliedBytes.sum();
   }
 
+  /** As last measured. */
+  long storedBytes() {
+    return storedBytes;
+  }
+
   /** It lists a folder, so a request does not wait for it. */
   void measure() {
     File[] files = folder.listFiles();

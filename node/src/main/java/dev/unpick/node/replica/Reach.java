@@ -1,5 +1,7 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.Links;
 import java.time.Duration;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the peers with which connections open in one direction only. Heartbeats cannot show that:
  * they travel on the leader's connections, and commands on everybody else's. The answers also say
- * how quick each peer is.
+ * how quick each peer is, and how full.
  */
 final class Reach implements Links.Service {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -27,12 +29,14 @@ final class Reach implements Links.Service {
 
   private final Links links;
   private final Paces paces;
+  private final GroupRoom room;
   private final Map<String, Long> calledIn = new ConcurrentHashMap<>();
   private final Map<String, Long> answeredIn = new ConcurrentHashMap<>();
   private final Map<String, Integer> oneWayRounds = new ConcurrentHashMap<>();
   private volatile long round;
 
-  Reach(Links links, Paces paces) {
+  Reach(Links links, Paces paces, GroupRoom room) {
+    this.room = room;
     this.paces = paces;
     this.links = links;
   }
@@ -41,6 +45,7 @@ final class Reach implements Links.Service {
   void keepUp(Collection<String> fellows) {
     long now = round + 1;
     round = now;
+    room.keepUp();
     calledIn.values().removeIf(then -> now - then > FRESH_ROUNDS);
     answeredIn.values().removeIf(then -> now - then > FRESH_ROUNDS);
     // Whoever calls is called back, since it may count this node as a fellow.
@@ -63,7 +68,9 @@ final class Reach implements Links.Service {
 
   private void answered(String peer, byte[] answer) {
     answeredIn.put(peer, round);
-    paces.heard(peer, answer);
+    var in = new Decoder(answer);
+    paces.heard(peer, in.bytes());
+    room.heard(peer, in);
   }
 
   /**
@@ -84,6 +91,8 @@ final class Reach implements Links.Service {
   @Override
   public void handle(String peer, byte[] request, Consumer<byte[]> respond) {
     calledIn.put(peer, round);
-    respond.accept(paces.own());
+    Encoder out = new Encoder().bytes(paces.own());
+    room.tell(out);
+    respond.accept(out.toBytes());
   }
 }

@@ -186,6 +186,7 @@ final class Replica implements LocalReplica, Whereabouts {
             log.members(),
             ordered || log.changingMembers(),
             current.storeBytes(),
+            current.growth().storedBytes(),
             current.growth().appliedBytes()));
   }
 

@@ -182,6 +182,11 @@ final class ReplicaStore implements AutoCloseable {
         .collect(toMap(Checkpoint.File::name, ReplicaStore::checksum));
   }
 
+  /** Of the file with that checksum. */
+  static long sizeOf(String checksum) {
+    return Long.parseLong(checksum.substring(0, checksum.indexOf('-')));
+  }
+
   private static String checksum(Checkpoint.File file) {
     return file.bytes() + "-" + Integer.toHexString(file.crc32c());
   }

@@ -30,6 +30,8 @@ record Services(
     SteadyClock clock,
     CommitClock commitClock,
     DiskSpace diskSpace,
+    GroupRoom groupRoom,
+    FetchRoom fetchRoom,
     Reach reach,
     LeaderShares shares,
     Courier courier,

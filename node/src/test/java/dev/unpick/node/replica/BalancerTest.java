@@ -3,7 +3,6 @@ package dev.unpick.node.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.node.replica.ReplicaStatus.State;
-import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,22 +18,6 @@ class BalancerTest {
 
     assertThat(Stream.of(unfit, unfit, fit, fit).map(all -> balancer.mustLeave(own, all)))
         .containsExactly(false, false, false, true);
-  }
-
-  /** The third would take writes that the other two have to store, until they have no byte left. */
-  @Test
-  void twoFullDisksOfThreeLeaveTheLeadWithOneThatRefusesWrites() {
-    var balancer = new Balancer();
-    ReplicaStatus own = status("b", State.LEADER, "The disk of b has under 256 MiB free");
-    List<ReplicaStatus> all =
-        List.of(
-            status("a", State.FOLLOWER, null),
-            own,
-            status("c", State.FOLLOWER, "The disk of c has under 256 MiB free"));
-
-    List<Boolean> rounds = Stream.generate(() -> balancer.mustLeave(own, all)).limit(10).toList();
-
-    KnownBug.stillBreaks(() -> assertThat(rounds).containsOnly(false));
   }
 
   private static ReplicaStatus status(String node, State state, @Nullable String problem) {

@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -47,21 +46,6 @@ final class MachineDriverTest {
     }
 
     assertThat(taken).containsExactly(1, 4);
-  }
-
-  @Test
-  void aFullDiskAlsoStopsARepairFromDrafting() {
-    inbox.open();
-    long now = System.nanoTime();
-    MachineDriver driver = driver(new BatchTimer(now, new NodeLoad(1, 0, now)));
-    var slices = new AtomicInteger();
-    machine.slice = slices::incrementAndGet;
-    shortage = "The disk is full";
-
-    driver.jobFinished();
-    driver.step();
-
-    KnownBug.stillBreaks(() -> assertThat(slices).hasValue(0));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.Members;
+import dev.unpick.replication.PeerSnapshot;
 import dev.unpick.replication.Position;
 import dev.unpick.replication.snapshot.Downloads;
 import dev.unpick.replication.snapshot.Seal;
@@ -273,6 +274,8 @@ final class Snapshotter {
       lock.step(() -> install(fetched));
     } catch (Downloads.Interrupted e) {
       LOG.info("{}: the fetch of a snapshot was interrupted: {}", group, e.getMessage());
+    } catch (PeerSnapshot.Postponed e) {
+      LOG.debug("{}: the fetch of a snapshot was put off: {}", group, e.getMessage());
     } catch (CorruptionException e) {
       LOG.warn("{}: the snapshot of {} arrived damaged: {}", group, peer, e.getMessage());
       host.request(peer, group, new Message.CheckSnapshot(), _ -> {});

@@ -86,14 +86,29 @@ final class StagedSnapshot {
       }
 
       @Override
+      public long held(String name) throws IOException {
+        Path file = ownCopy(name);
+        file = file != null ? file : pathOf(name, Files.exists(pathOf(name, WHOLE)) ? WHOLE : "");
+        return Files.exists(file) ? Files.size(file) : 0;
+      }
+
+      @Override
+      public void discard() throws IOException {
+        clear(staging);
+      }
+
+      @Override
       public void fetch(String name, Check check) throws IOException {
-        Path source =
-            own != null
-                    && Objects.equals(own.seal().files().get(name), checksums.get(name))
-                    && Files.exists(own.folder().resolve(name))
-                ? own.folder().resolve(name)
-                : download(name, check);
-        Files.createLink(folder.resolve(name), source);
+        Path file = ownCopy(name);
+        Files.createLink(folder.resolve(name), file != null ? file : download(name, check));
+      }
+
+      private @Nullable Path ownCopy(String name) {
+        return own != null
+                && Objects.equals(own.seal().files().get(name), checksums.get(name))
+                && Files.exists(own.folder().resolve(name))
+            ? own.folder().resolve(name)
+            : null;
       }
     };
   }

@@ -196,7 +196,7 @@ final class SimulatedNode implements Whereabouts {
     LogStatus log = status();
     return List.of(
         new NodeReport.Lead(
-            0, log.term(), log.members(), log.changingMembers() || !move.isDone(), 0, 0));
+            0, log.term(), log.members(), log.changingMembers() || !move.isDone(), 0, 0, 0));
   }
 
   private LogStatus status() {

@@ -45,6 +45,7 @@ final class Allocator {
   private final Map<String, Integer> preferred = new HashMap<>();
   private final Map<String, Integer> outgoing = new HashMap<>();
   private final Map<String, Integer> incoming = new HashMap<>();
+  private final Map<String, Long> incomingBytes = new HashMap<>();
 
   /** Nodes to which a move has failed lately are chosen last. */
   Allocator(ClusterTopology topology, Round round, GroupWeights weights, Set<String> failedLately) {
@@ -70,7 +71,8 @@ final class Allocator {
   Optional<String> choose(NodeReport.Lead lead, Assignment assignment, List<String> staying) {
     PlacementRule rule = assignment.rule();
     return nodes.values().stream()
-        .filter(node -> accepts(node, rule, lead.storeBytes()))
+        .filter(
+            node -> accepts(node, rule, lead.members().contains(node.name()) ? 0 : roomFor(lead)))
         .map(Member::name)
         .filter(node -> !assignment.replicas().contains(node) && !staying.contains(node))
         .min(
@@ -175,12 +177,22 @@ final class Allocator {
     return TOLERANCE * meanWeight;
   }
 
+  /** A store needs its size again, for the files that it rewrites. */
+  private static long roomFor(NodeReport.Lead lead) {
+    return lead.copyBytes() + lead.storeBytes();
+  }
+
+  /**
+   * The copies on their way to the node count too. A copy has to leave it twice its reserve, or
+   * healing would stop the writes of the groups that it has.
+   */
   private boolean accepts(Member node, PlacementRule rule, long bytes) {
     NodeReport report = round.of(node.name());
-    return report != null
-        && !report.disk().full()
-        && report.disk().freeBytes() > 2 * bytes
-        && node.mayTake(rule);
+    if (report == null || report.disk().full() || !node.mayTake(rule)) {
+      return false;
+    }
+    long left = report.disk().freeBytes() - incomingBytes.getOrDefault(node.name(), 0L) - bytes;
+    return bytes == 0 || left >= 2 * report.disk().reserveBytes();
   }
 
   private void count(int group, Assignment assignment, int sign) {
@@ -190,6 +202,9 @@ final class Allocator {
     }
     preferred.merge(assignment.replicas().getFirst(), sign, Integer::sum);
     assignment.leaving().forEach(node -> outgoing.merge(node, sign, Integer::sum));
-    assignment.arriving().forEach(node -> incoming.merge(node, sign, Integer::sum));
+    for (String node : assignment.arriving()) {
+      incoming.merge(node, sign, Integer::sum);
+      incomingBytes.merge(node, sign * weights.copyBytesOf(group), Long::sum);
+    }
   }
 }

@@ -54,6 +54,11 @@ final class GroupWeights {
     return lead == null ? 0 : lead.storeBytes();
   }
 
+  long copyBytesOf(int group) {
+    NodeReport.Lead lead = seen.get(group);
+    return lead == null ? 0 : lead.copyBytes();
+  }
+
   private double loadOf(int group) {
     return bytesPerSecond.getOrDefault(group, 0.0);
   }

@@ -46,13 +46,21 @@ public record NodeReport(
    * @param full whether it refuses writes
    * @param reclaiming whether it has files of replicas that have left, which it will delete
    */
-  public record Disk(long totalBytes, long freeBytes, boolean full, boolean reclaiming) {}
+  public record Disk(long totalBytes, long freeBytes, boolean full, boolean reclaiming) {
+    private static final long MAX_RESERVE_BYTES = 256 << 20;
+
+    /** With less free than this, writes are refused. */
+    public long reserveBytes() {
+      return Math.min(MAX_RESERVE_BYTES, totalBytes / 20);
+    }
+  }
 
   /**
    * A group that the node leads.
    *
    * @param changing whether an order to change its members is under way, whoever gave it
    * @param storeBytes as of its last snapshot
+   * @param logBytes what its log takes of the disk
    * @param appliedBytes a count of its log, which grows for as long as the term lasts
    */
   public record Lead(
@@ -61,5 +69,11 @@ public record NodeReport(
       List<String> members,
       boolean changing,
       long storeBytes,
-      long appliedBytes) {}
+      long logBytes,
+      long appliedBytes) {
+    /** What a new replica can take of a disk. It stores its log, and then what that log says. */
+    long copyBytes() {
+      return storeBytes + 2 * logBytes;
+    }
+  }
 }

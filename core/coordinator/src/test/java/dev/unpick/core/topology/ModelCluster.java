@@ -65,6 +65,7 @@ final class ModelCluster {
     final List<String> members;
     private @Nullable List<String> ordered;
     private int copySeconds;
+    long logBytes;
     long bytes;
     long bytesPerSecond;
     private long appliedBytes;
@@ -152,7 +153,10 @@ final class ModelCluster {
   NodeReport.Disk diskOf(String node) {
     long total = diskBytes.getOrDefault(node, 1L << 50);
     long used =
-        groups.stream().filter(it -> it.members.contains(node)).mapToLong(it -> it.bytes).sum();
+        groups.stream()
+            .filter(it -> it.members.contains(node))
+            .mapToLong(it -> it.bytes + 2 * it.logBytes)
+            .sum();
     return new NodeReport.Disk(total, total - used, used >= total, false);
   }
 
@@ -235,6 +239,7 @@ final class ModelCluster {
                   List.copyOf(group.members),
                   group.ordered != null,
                   group.bytes,
+                  group.logBytes,
                   group.appliedBytes));
         }
       } else if (wanted != null && wanted.replicas().contains(node)) {

@@ -10,11 +10,12 @@ import dev.unpick.model.topology.Declaration;
 import dev.unpick.model.topology.Member;
 import dev.unpick.model.topology.PlacementRule;
 import dev.unpick.model.topology.Safeguards;
-import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaPlannerTest {
   private static final int LONG = 20 * GRACE;
@@ -186,10 +187,13 @@ class ReplicaPlannerTest {
     assertThat(cluster.orders).isEqualTo(2);
   }
 
-  @Test
-  void healingLeavesEachDiskItsReserve() {
+  /** A young group has no snapshot yet, and all that it has is in its log. */
+  @ParameterizedTest
+  @CsvSource({"100, 0", "0, 50"})
+  void healingLeavesEachDiskItsReserve(long storeMiB, long logMiB) {
     var cluster = new ModelCluster(even(4, 1, 16), 1);
-    cluster.groups.forEach(group -> group.bytes = 100 << 20);
+    cluster.groups.forEach(group -> group.bytes = storeMiB << 20);
+    cluster.groups.forEach(group -> group.logBytes = logMiB << 20);
     List<String> sound = List.of("n1", "n2", "n3");
     sound.forEach(
         node -> cluster.diskBytes.put(node, cluster.replicasOn(node) * (100 << 20) + (360 << 20)));
@@ -198,10 +202,12 @@ class ReplicaPlannerTest {
     cluster.run(LONG);
 
     assertThat(cluster.orders).isPositive();
-    KnownBug.stillBreaks(
-        () ->
-            assertThat(sound.stream().map(cluster::diskOf))
-                .allMatch(disk -> disk.freeBytes() > disk.totalBytes() / 20));
+    assertThat(sound.stream().map(cluster::diskOf))
+        .allMatch(disk -> disk.freeBytes() > disk.totalBytes() / 20);
+
+    cluster.diskBytes.clear();
+    cluster.run(LONG);
+    assertThat(cluster.replicasOn("n0")).isZero();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.unpick.core.machine;
 
+import dev.unpick.core.DiskRoom;
 import dev.unpick.core.GossipPeers;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
@@ -50,6 +51,7 @@ import dev.unpick.model.history.Ruling;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +86,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   private final ChangeLog changes;
   private final Commands commands;
   private final ReadSets readSets;
+  private Supplier<DiskRoom> room = () -> DiskRoom.ENOUGH;
 
   public Partition(Parts parts, long now) {
     this.parts = parts;
@@ -184,6 +187,11 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   }
 
   @Override
+  public void checkRoomWith(Supplier<DiskRoom> measure) {
+    room = measure;
+  }
+
+  @Override
   public void gossipWith(GossipPeers peers) {
     coordinatorClient.gossipWith(peers);
   }
@@ -234,6 +242,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
             recovery.receive(it.message(), now).ifPresent(parcel -> receive(parcel, now));
         case Frame.Callers callers -> sentCalls.serve(from, callers);
         case Frame.LostCallers lost -> lostCalls.receive(from, lost, now);
+        case Frame.Packet _ when room.get() == DiskRoom.NONE -> {} // Its sender keeps it.
         case Frame.Packet packet when packet.epoch() == 0 -> {
           if (coordinatorClient.isEnlisted()) {
             inbox.receive(from, packet, now);
@@ -320,12 +329,13 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   @Override
   public boolean work(long now) {
     lookups.resumeCommitted(now);
-    boolean calls = inbox.work(now);
-    boolean postings = reposts.work(now);
+    boolean hasRoom = room.get() == DiskRoom.ENOUGH;
+    boolean calls = hasRoom && inbox.work(now);
+    boolean postings = hasRoom && reposts.work(now);
     boolean receipts = reading.work();
     boolean reviews = coordinatorClient.workOnReviews();
     lookups.flush(now);
-    return (parts.deployments().canRepair() && repairs.work(now))
+    return (hasRoom && parts.deployments().canRepair() && repairs.work(now))
         || calls
         || postings
         || receipts

@@ -1,5 +1,6 @@
 package dev.unpick.core.upgrade;
 
+import dev.unpick.core.DiskRoom;
 import dev.unpick.core.GossipPeers;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,11 @@ final class Upgrading implements Machine {
   @Override
   public void gossipWith(GossipPeers peers) {
     briefing.add(next -> next.gossipWith(peers));
+  }
+
+  @Override
+  public void checkRoomWith(Supplier<DiskRoom> room) {
+    briefing.add(next -> next.checkRoomWith(room));
   }
 
   @Override
