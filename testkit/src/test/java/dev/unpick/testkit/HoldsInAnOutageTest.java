@@ -111,6 +111,7 @@ final class HoldsInAnOutageTest {
 
   private static boolean isSearch(Frame frame) {
     return frame instanceof Frame.Review(byte[] body)
-        && ReviewMessage.CODEC.decode(body) instanceof ReviewMessage.Step;
+        && ReviewMessage.CODEC.decode(body) instanceof ReviewMessage.Brief brief
+        && brief.request() == ReviewMessage.Request.JOIN;
   }
 }

@@ -143,10 +143,10 @@ final class RefundsAmidRestartsTest {
 
     revokeInTurns(cluster.partitionOf("east", "tea"), cluster.partitionOf("west", "tea"));
 
-    assertOnlyOnceItIsCalm(() -> assertThat(List.of(paid(east), paid(west))).containsOnly(100L));
+    assertThat(List.of(paid(east), paid(west))).containsOnly(100L);
   }
 
-  /** N4509. Each hop of the search takes a round trip through the coordinator. */
+  /** N4509. Each of the 300 hops of the search takes a message. */
   @Test
   void aRefundLeavesThoughNoLeaderLastsAsLongAsASearch() {
     overcharge(west, "tea");
@@ -171,6 +171,6 @@ final class RefundsAmidRestartsTest {
 
     assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
     assertThat(unpick.decisions()).hasSize(1);
-    assertOnlyOnceItIsCalm(() -> assertThat(paid(west)).isEqualTo(100));
+    assertThat(paid(west)).isEqualTo(100);
   }
 }

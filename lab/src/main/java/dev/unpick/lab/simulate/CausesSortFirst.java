@@ -3,6 +3,7 @@ package dev.unpick.lab.simulate;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.review.ReviewScope;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.store.Batch;
 import java.util.HashMap;
@@ -24,7 +25,8 @@ final class CausesSortFirst implements Checker {
     for (Frame frame : envelope.frames()) {
       if (frame instanceof Frame.Packet packet
           && packet.epoch() != 0
-          && packet.epoch() != Outbox.LINK) {
+          && packet.epoch() != Outbox.LINK
+          && !ReviewScope.isLink(packet.epoch())) {
         // A repair message begins with its position.
         long clock = new Decoder(packet.messages()).position().clock();
         clocks.put(new Packet(from, to, packet.epoch(), packet.number()), clock);

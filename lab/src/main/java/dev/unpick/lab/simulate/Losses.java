@@ -4,6 +4,7 @@ import dev.unpick.core.coordinator.CoordinatorArchive;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.review.ReviewScope;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
@@ -88,7 +89,10 @@ final class Losses implements Checker, LostHistory {
   public void sent(int from, int to, Envelope envelope) {
     halted.remove(from);
     for (Frame frame : envelope.frames()) {
-      if (frame instanceof Frame.Packet it && it.epoch() != 0 && it.epoch() != Outbox.LINK) {
+      if (frame instanceof Frame.Packet it
+          && it.epoch() != 0
+          && it.epoch() != Outbox.LINK
+          && !ReviewScope.isLink(it.epoch())) {
         sent.computeIfAbsent(from, _ -> new ArrayList<>()).add(new Sent(to, it));
       }
     }

@@ -2,9 +2,14 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.review.Review;
 import dev.unpick.core.review.ReviewMessage;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.testkit.Timeline;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -20,41 +25,48 @@ final class ReviewsEnd {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
   private final Timeline timeline;
-  private final Map<ReviewMessage.Scope, Progress> reviews = new HashMap<>();
 
-  private static final class Progress {
-    /** By partition, the last that it has answered. */
-    final Map<Integer, Integer> steps = new HashMap<>();
+  /** By kind, the link of the last review that a partition was asked to join. */
+  private final Map<Review.Kind, Long> latest = new EnumMap<>(Review.Kind.class);
 
-    long movedAt;
-  }
+  /** By link, when a partition last stored some of the search. */
+  private final Map<Long, Long> movedAt = new HashMap<>();
 
   ReviewsEnd(Timeline timeline) {
     this.timeline = timeline;
   }
 
-  void sent(int from, Envelope envelope) {
+  void sent(Envelope envelope) {
     for (Frame frame : envelope.frames()) {
       if (frame instanceof Frame.Review review
-          && ReviewMessage.CODEC.decode(review.bytes()) instanceof ReviewMessage.Stepped answer) {
-        Progress progress = reviews.computeIfAbsent(answer.scope(), _ -> new Progress());
-        if (answer.result().number() > progress.steps.getOrDefault(from, -1)) {
-          progress.steps.put(from, answer.result().number());
-          progress.movedAt = timeline.now();
-        }
+          && ReviewMessage.CODEC.decode(review.bytes()) instanceof ReviewMessage.Brief brief
+          && brief.open() != null) {
+        latest.put(brief.kind(), brief.open().link());
       }
     }
   }
 
+  void committed(Batch batch) {
+    latest.forEach(
+        (kind, link) -> {
+          int space =
+              kind == Review.Kind.STEPS ? Spaces.SEARCH_OF_STEPS : Spaces.SEARCH_OF_DECISIONS;
+          if (batch.puts().stream()
+              .anyMatch(put -> put.space() == space && put.key()[0] == Tables.Search.PAGES)) {
+            movedAt.put(link, timeline.now());
+          }
+        });
+  }
+
   /** Runs until those that are under way now take no more steps. */
   void await() {
-    var underWay = reviews.values().stream().filter(this::isMoving).toList();
+    var underWay = movedAt.keySet().stream().filter(this::isMoving).toList();
     if (!timeline.runUntil(() -> underWay.stream().noneMatch(this::isMoving), PATIENCE)) {
       throw new Violation(ReviewsEnd.class, "A review still takes steps after " + PATIENCE);
     }
   }
 
-  private boolean isMoving(Progress review) {
-    return timeline.now() - review.movedAt < STALL_MICROS;
+  private boolean isMoving(long link) {
+    return timeline.now() - movedAt.getOrDefault(link, 0L) < STALL_MICROS;
   }
 }

@@ -282,7 +282,7 @@ final class Simulation {
     Envelope envelope = Envelope.CODEC.decode(message);
     trace.ifPresent(it -> it.sent(from, envelope));
     checkers.forEach(checker -> checker.sent(from, to, envelope));
-    reviews.sent(from, envelope);
+    reviews.sent(envelope);
     if (features.contains(Feature.STRAY_HINTS) && !faults.isStopped()) {
       strayHints.imitate(from, to, envelope);
     }
@@ -299,6 +299,7 @@ final class Simulation {
       List<Checker> told = recovering ? List.of(waits) : checkers;
       repairs.committed(batch).forEach(done -> told.forEach(checker -> checker.repairDone(done)));
     } else {
+      reviews.committed(batch);
       Batch whole = replicas.committed(group, batch);
       long revisions = whole.puts().stream().filter(put -> put.space() == Spaces.REVISED).count();
       if (revisions > 0

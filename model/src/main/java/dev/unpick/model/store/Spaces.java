@@ -32,6 +32,12 @@ public final class Spaces {
   /** The coordinator's idempotency keys, and the last idle report of each partition. */
   public static final int CONTROL = 9;
 
+  /** A partition's search for what hangs on open decisions. It is cleared whole. */
+  public static final int SEARCH_OF_DECISIONS = 10;
+
+  /** The same for what hangs on unfinished steps. */
+  public static final int SEARCH_OF_STEPS = 11;
+
   /** Ordered. By row, the partitions that have looked it up. */
   public static final int READERS = 12;
 

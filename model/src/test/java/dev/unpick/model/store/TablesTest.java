@@ -16,6 +16,7 @@ class TablesTest {
         Stream.of(
             List.of(Tables.Packets.class, Tables.Link.class, Tables.Terms.class),
             List.of(Tables.Epoch.class, Tables.Link.class),
+            List.of(Tables.Search.class, Tables.Link.class),
             List.of(Tables.OutboxNetting.class, Tables.Link.class),
             List.of(Tables.Control.class, Tables.Terms.class)));
   }

@@ -4,120 +4,206 @@ import dev.unpick.core.control.Report;
 import dev.unpick.core.control.ReviewStatus;
 import dev.unpick.core.control.Version;
 import dev.unpick.core.link.Outputs;
-import dev.unpick.core.review.ClusterSearch;
 import dev.unpick.core.review.Review;
 import dev.unpick.core.review.ReviewMessage;
+import dev.unpick.core.review.ReviewMessage.Counts;
+import dev.unpick.core.review.ReviewMessage.Outcome;
+import dev.unpick.core.review.ReviewMessage.Request;
+import dev.unpick.core.review.ReviewScope;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Hashes;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one kind of {@link Review} whenever an outbox wants it and the last is out of date. Nothing
- * is stored, so a new leader starts another.
+ * Runs one kind of {@link Review} whenever an outbox wants it and the last is out of date. The
+ * partitions search among themselves, and this only counts their packets. Both store their part, so
+ * only a loss of history makes a review begin again. See journal/stored-reviews.md.
  */
 final class EffectReviews {
-  /**
-   * A step or its answer can take the coordinator milliseconds. With hundreds under way, each would
-   * be overdue before its answer was read, and their repeats would leave time for nothing else.
-   */
-  private static final int STEPS_UNDER_WAY = 64;
+  private static final long ASK_AGAIN_MICROS = 200_000;
 
-  private static final long RESEND_MICROS = 200_000;
+  /** So it asks a thousand partitions a second at most. They send their counts unasked. */
+  private static final long ASK_AGAIN_MICROS_PER_PARTITION = 1_000;
 
-  /** While answers keep coming, one that is missing is more likely queued than lost. */
-  private static final long BUSY_RESEND_MICROS = 2_000_000;
-
+  private static final long POLL_MICROS = 50_000;
   private static final long LONGEST_REST_MICROS = 5_000_000;
 
   /** Until then, a new leader may only have a stored report of a partition that is well. */
   private static final long FIRST_REPORT_MICROS = 1_000_000;
 
-  private final Review.Kind kind;
-  private final Reports reports;
-  private final Outputs outputs;
-  private final Map<Integer, Long> silentSince;
-  private final Map<Integer, Sent> sent = new HashMap<>();
-  private ReviewMessage.Scope scope;
-  private ClusterSearch search = new ClusterSearch(List.of());
-
-  /** Those that were silent at the start, and had last reported no sources. */
-  private final Set<Integer> presumedEmpty = new HashSet<>();
-
-  private OutageSurvey survey;
-  private boolean forgotten;
-
-  /** Repairs may come faster than searches end, so none gives way before its outcome is known. */
-  private boolean isOver = true;
-
-  private long stepsEnded;
-  private long startedAt;
-  private long busyUntil;
-
-  private record Sent(ReviewMessage message, long at) {}
-
-  EffectReviews(
-      Review.Kind kind,
+  /**
+   * What reviews need of the coordinator.
+   *
+   * @param silentSince by silent partition
+   */
+  record Host(
+      Staging staging,
+      RepairStore repairStore,
       Reports reports,
       Outputs outputs,
-      Map<Integer, Long> silentSince,
-      long now) {
-    this.silentSince = silentSince;
+      Map<Integer, Long> silentSince) {}
+
+  private record Briefed(long serial, Request request, long at) {}
+
+  private final Review.Kind kind;
+  private final Host host;
+  private final Reports reports;
+  private final Map<Integer, Long> silentSince;
+  private final long tenure;
+  private final Register<ReviewState> stored;
+  private final ReviewState state;
+
+  /** By partition. Those of earlier reviews stay until they are replaced. */
+  private final StateTable<Integer, Counts> storedCounts;
+
+  private final Map<Integer, Briefed> briefed = new HashMap<>();
+  private LeadCounts counts = new LeadCounts();
+  private OutageSurvey survey;
+
+  /** The absent partitions that the last outcome of the open review has done without. */
+  private Set<Integer> doneWithout = Set.of();
+
+  private long startedAt;
+  private long endedAt;
+  private long polledAt;
+
+  EffectReviews(Review.Kind kind, Host host, long now) {
     this.kind = kind;
-    this.reports = reports;
-    this.outputs = outputs;
+    this.host = host;
+    reports = host.reports;
+    silentSince = host.silentSince;
+    tenure = now;
+    startedAt = now;
+    endedAt = now;
+    boolean ofSteps = kind == Review.Kind.STEPS;
+    stored =
+        host.staging.register(
+            Spaces.CONTROL,
+            ofSteps ? Tables.Control.REVIEW_OF_STEPS : Tables.Control.REVIEW_OF_DECISIONS,
+            Codec.json(ReviewState.class),
+            new ReviewState());
+    state = stored.get();
+    storedCounts =
+        host.staging.table(
+            Spaces.CONTROL,
+            ofSteps ? Tables.Control.LEADS_OF_STEPS : Tables.Control.LEADS_OF_DECISIONS,
+            partition -> Keys.of(partition.longValue()),
+            Counts.BINARY);
     survey = new OutageSurvey(reports);
-    scope = new ReviewMessage.Scope(new Version(now, 0), kind, -1, 0, Map.of());
+    if (state.isOpen) {
+      state.asked.forEach(counts::expect);
+      for (int partition : reports.partitions()) {
+        Counts last = storedCounts.get(partition);
+        if (last != null && isOpen(last.link())) {
+          counts.take(partition, last);
+        }
+      }
+    }
+  }
+
+  private @Nullable ReviewScope open() {
+    return state.isOpen ? state.scope : null;
+  }
+
+  private boolean isOpen(long link) {
+    ReviewScope open = open();
+    return open != null && open.link() == link;
+  }
+
+  private void save() {
+    state.serial++;
+    stored.set(state);
   }
 
   /**
    * Does what is due.
    *
    * @param epoch the last whose changes may leave once they are reviewed
-   * @param stoppable see {@link ReviewMessage.Scope#stoppable}
+   * @param stoppable see {@link ReviewScope#stoppable}
    * @param resultsAreIn whether no follow-up is under way or about to be
    */
   void run(long epoch, Map<Long, Long> stoppable, boolean resultsAreIn, long now) {
-    Set<Integer> wanting = wanting(epoch);
-    long ended = kind == Review.Kind.STEPS ? stepsEnded() : 0;
-    // Steps end all the time, so there is a rest after each search.
-    boolean hasRested =
-        Math.abs(now - busyUntil)
-            >= Math.min(2 * Math.abs(busyUntil - startedAt), LONGEST_REST_MICROS);
-    isOver |= search.unanswered().isEmpty() && (isSpoilt() || areTold(wanting));
+    forgetAfterALoss();
+    hearFromPresumed();
+    List<Integer> wanting = wanting(epoch);
+    boolean mayStart = !state.isOpen || awaitsOnlyTheAbsent(now);
     if (!wanting.isEmpty()
         && epoch > 0
-        && isOver
-        && (epoch != scope.epoch()
-            || !stoppable.equals(scope.stoppable())
-            || isSpoilt()
-            || (ended != stepsEnded && resultsAreIn && hasRested))) {
-      stepsEnded = ended;
+        && mayStart
+        && isOutdated(epoch, stoppable, resultsAreIn && hasRested(now))) {
       start(epoch, stoppable, now);
     }
-    advance(now);
-    if (search.unanswered().isEmpty() && !search.isLost() && scope.epoch() >= 0) {
-      announce(wanting, now);
+    if (state.isOpen) {
+      advance(now);
+    }
+    for (int partition : wanting) {
+      if (isUntold(partition)) {
+        briefIfDue(partition, Request.NOTHING, ASK_AGAIN_MICROS, now);
+      }
     }
   }
 
-  private boolean areTold(Set<Integer> partitions) {
-    return partitions.stream()
-        .map(reports::of)
-        .allMatch(report -> report != null && partOf(report).last().equals(scope.id()));
+  private void forgetAfterALoss() {
+    long losses = host.repairStore.coordinatorState().losses;
+    if (state.losses != losses) {
+      state.losses = losses;
+      state.scope = null;
+      state.isOpen = false;
+      state.outcome = null;
+      state.presumedEmpty.clear();
+      state.passedOver.clear();
+      save();
+    }
   }
 
-  /** No review that is under way, or yet to come, is for an epoch before the one returned. */
-  long earliestEpoch(long latest) {
-    return isOver ? latest : scope.epoch();
+  /** A partition that is heard again says whether it has sources after all. */
+  private void hearFromPresumed() {
+    for (int partition : state.isOpen ? present(state.presumedEmpty) : List.<Integer>of()) {
+      state.presumedEmpty.remove(partition);
+      if (hasSources(partition)) {
+        state.asked.add(partition);
+        counts.expect(partition);
+      }
+      save();
+    }
+    for (int partition : present(state.passedOver)) {
+      if (!hasSources(partition)) {
+        state.passedOver.remove(partition);
+        save();
+      }
+    }
   }
 
-  private Set<Integer> wanting(long epoch) {
-    var wanting = new HashSet<Integer>();
+  private List<Integer> present(Set<Integer> partitions) {
+    return partitions.isEmpty()
+        ? List.of()
+        : partitions.stream().filter(it -> !silentSince.containsKey(it)).toList();
+  }
+
+  private boolean hasSources(int partition) {
+    Report report = reports.of(partition);
+    return report == null || partOf(report).hasSources();
+  }
+
+  private ReviewStatus.Part partOf(Report report) {
+    return kind == Review.Kind.STEPS ? report.reviews().steps() : report.reviews().decisions();
+  }
+
+  private List<Integer> wanting(long epoch) {
+    var wanting = new ArrayList<Integer>();
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
       if (report != null && report.reviews().wants(epoch) && !silentSince.containsKey(partition)) {
@@ -127,146 +213,218 @@ final class EffectReviews {
     return wanting;
   }
 
+  private boolean isOutdated(long epoch, Map<Long, Long> stoppable, boolean mayLookAgain) {
+    ReviewScope last = state.scope;
+    return last == null
+        || epoch != last.epoch()
+        || !stoppable.equals(last.stoppable())
+        || (!state.isOpen && !present(state.passedOver).isEmpty())
+        || (mayLookAgain && stepsEnded() != state.stepsEnded);
+  }
+
+  /** Steps end all the time, so there is a rest after each search. */
+  private boolean hasRested(long now) {
+    return Math.abs(now - endedAt)
+        >= Math.min(2 * Math.abs(endedAt - startedAt), LONGEST_REST_MICROS);
+  }
+
   /** Differs whenever another step has ended anywhere. */
   private long stepsEnded() {
-    return reports.partitions().stream()
-        .map(reports::of)
-        .filter(Objects::nonNull)
-        .mapToLong(report -> Hashes.of(report.version().tenure(), report.reviews().stepsEnded()))
-        .sum();
+    long digest = 0;
+    for (int partition : kind == Review.Kind.STEPS ? reports.partitions() : List.<Integer>of()) {
+      Report report = reports.of(partition);
+      long ended = report == null ? 0 : report.reviews().stepsEnded();
+      digest += ended == 0 ? 0 : Hashes.of(partition, ended);
+    }
+    return digest;
+  }
+
+  /** No review that is under way, or yet to come, is for an epoch before the one returned. */
+  long earliestEpoch(long latest) {
+    ReviewScope open = open();
+    return open == null ? latest : open.epoch();
   }
 
   /** Whether all who want a review have reported one that no step has ended after. */
   boolean isCurrent(long epoch) {
-    boolean isFresh = stepsEnded == stepsEnded();
+    Outcome outcome = state.outcome;
+    boolean isFresh = !state.isOpen && state.stepsEnded == stepsEnded();
     return reports.all(
         report ->
             !report.reviews().wants(epoch)
-                || (isFresh && partOf(report).last().equals(scope.id())));
-  }
-
-  private boolean isSpoilt() {
-    return forgotten || search.isLost() || !silentSince.keySet().containsAll(search.skipped());
+                || (isFresh && outcome != null && partOf(report).last().equals(outcome.id())));
   }
 
   private void start(long epoch, Map<Long, Long> stoppable, long now) {
-    var id = new Version(scope.id().tenure(), scope.id().count() + 1);
-    scope =
-        new ReviewMessage.Scope(
-            id,
-            kind,
+    ReviewScope last = state.scope;
+    state.scope =
+        new ReviewScope(
+            ReviewScope.linkOf(kind, tenure, state.serial),
             epoch,
-            epoch == scope.epoch() ? scope.throughClock() : Math.max(now, reports.furthestClock()),
+            last != null && last.epoch() == epoch
+                ? last.throughClock()
+                : Math.max(now, reports.furthestClock()),
             stoppable);
-    presumedEmpty.clear();
-    var asked = new ArrayList<Integer>();
+    state.isOpen = true;
+    state.stepsEnded = stepsEnded();
+    state.asked.clear();
+    state.presumedEmpty.clear();
     for (int partition : reports.partitions()) {
-      Report report = reports.of(partition);
-      if (report == null || partOf(report).hasSources()) {
-        asked.add(partition);
+      if (hasSources(partition)) {
+        state.asked.add(partition);
       } else if (silentSince.containsKey(partition)) {
-        asked.add(partition);
-        presumedEmpty.add(partition);
+        state.presumedEmpty.add(partition);
       }
     }
-    search = new ClusterSearch(asked);
+    save();
+    counts = new LeadCounts();
+    state.asked.forEach(counts::expect);
     survey = new OutageSurvey(reports);
-    forgotten = false;
-    isOver = false;
+    doneWithout = Set.of();
     startedAt = now;
-    busyUntil = now;
-  }
-
-  private ReviewStatus.Part partOf(Report report) {
-    return kind == Review.Kind.STEPS ? report.reviews().steps() : report.reviews().decisions();
+    polledAt = now;
+    present(state.asked).forEach(partition -> brief(partition, Request.JOIN, now));
   }
 
   private void advance(long now) {
-    for (int partition : search.unanswered().keySet()) {
-      if (search.hasLedTo(partition)) {
-        presumedEmpty.remove(partition);
-      }
-      long silence = Math.abs(now - silentSince.getOrDefault(partition, now));
-      if (silence
-          >= (presumedEmpty.contains(partition)
-              ? FIRST_REPORT_MICROS
-              : Maintenance.OUTAGE_MICROS)) {
-        search.skip(partition);
+    boolean hasHeardEnough =
+        state.presumedEmpty.stream().allMatch(it -> silence(it, now) >= FIRST_REPORT_MICROS);
+    if (counts.isFull()) {
+      close(Review.Extent.TOO_FAR, now);
+    } else if (counts.isOver() && hasHeardEnough) {
+      close(Review.Extent.WHOLE, now);
+    } else if (Math.abs(now - polledAt) >= POLL_MICROS) {
+      polledAt = now;
+      List<Integer> awaited = present(counts.awaited());
+      long patience = Math.max(ASK_AGAIN_MICROS, awaited.size() * ASK_AGAIN_MICROS_PER_PARTITION);
+      if (!hasHeardEnough || !doWithoutTheAbsent(now)) {
+        awaited.forEach(partition -> briefIfDue(partition, Request.COUNT, patience, now));
       }
     }
-    sendSteps(now);
   }
 
-  private void sendSteps(long now) {
-    search
-        .oldestFirst()
-        .filter(step -> !silentSince.containsKey(step.getKey()))
-        .limit(STEPS_UNDER_WAY)
-        .forEach(step -> send(step.getKey(), new ReviewMessage.Step(scope, step.getValue()), now));
+  private long silence(int partition, long now) {
+    return Math.abs(now - silentSince.getOrDefault(partition, now));
   }
 
-  private void announce(Set<Integer> wanting, long now) {
-    boolean isWhole =
-        search.skipped().stream()
-            .allMatch(each -> presumedEmpty.contains(each) && !search.hasLedTo(each));
+  private boolean isAbsent(int partition, long now) {
+    return silence(partition, now) >= Maintenance.OUTAGE_MICROS;
+  }
+
+  private void close(Review.Extent extent, long now) {
+    conclude(extent, Set.of());
+    state.isOpen = false;
+    endedAt = now;
+    var joined = new TreeSet<>(state.asked);
+    joined.addAll(counts.counted());
+    present(joined).forEach(partition -> brief(partition, Request.NOTHING, now));
+  }
+
+  private void conclude(Review.Extent extent, Set<Integer> withinReach) {
+    save();
+    var id = new Version(tenure, state.serial);
+    state.outcome = new Outcome(id, Objects.requireNonNull(state.scope), extent);
+    state.withinReach = new TreeSet<>(withinReach);
+    state.passedOver = new TreeSet<>(state.presumedEmpty);
+    state.passedOver.removeAll(counts.counted());
+  }
+
+  /**
+   * In a long outage the partitions that the absent cannot lead to get their outcome. The search
+   * stays open, and goes on when the absent are back. Returns whether only a survey is lacking.
+   */
+  private boolean doWithoutTheAbsent(long now) {
+    if (silentSince.isEmpty() || !counts.isOverWithout(it -> isAbsent(it, now))) {
+      return false;
+    }
+    var absent = new TreeSet<>(counts.needed());
+    absent.removeIf(it -> !isAbsent(it, now));
     // A step's search also climbs to callers, which no survey follows.
-    boolean isSurveyed = !isWhole && kind == Review.Kind.DECISIONS;
-    if (isSurveyed && !completeSurvey(now)) {
-      return;
+    boolean isSurveyed = kind == Review.Kind.DECISIONS;
+    List<Integer> unasked = isSurveyed ? present(survey.unanswered()) : List.of();
+    unasked.forEach(partition -> briefIfDue(partition, Request.SURVEY, ASK_AGAIN_MICROS, now));
+    if (isSurveyed) {
+      absent.addAll(survey.unanswered());
     }
-    for (int partition : reports.partitions()) {
-      Report report = reports.of(partition);
-      boolean tookPart = search.hasAsked(partition);
-      // One that wants nothing is told once, so that it frees its memory.
-      Sent last = sent.get(partition);
-      boolean isOwed =
-          wanting.contains(partition)
-              || (last != null && !(last.message instanceof ReviewMessage.End));
-      if (isOwed && report != null && !partOf(report).last().equals(scope.id())) {
-        boolean isOutOfReach = isWhole || (isSurveyed && !survey.reaches(partition));
-        Review.Extent extent =
-            search.isFull()
-                ? Review.Extent.TOO_FAR
-                : isOutOfReach ? Review.Extent.WHOLE : Review.Extent.PARTIAL;
-        send(partition, new ReviewMessage.End(scope, extent, tookPart), now);
+    if (unasked.isEmpty() && !absent.equals(doneWithout)) {
+      doneWithout = absent;
+      var reached = isSurveyed ? survey.reachedFrom(absent) : new TreeSet<>(reports.partitions());
+      boolean isFirst = state.outcome == null || !isOpen(state.outcome.scope().link());
+      if (!isFirst) {
+        reached.retainAll(state.withinReach);
       }
+      if (isFirst || !reached.equals(state.withinReach)) {
+        conclude(Review.Extent.WHOLE, reached);
+        endedAt = now;
+      }
+    }
+    return !unasked.isEmpty();
+  }
+
+  /** A later review may do without the absent altogether, and holds nobody for longer. */
+  private boolean awaitsOnlyTheAbsent(long now) {
+    return state.outcome != null
+        && isOpen(state.outcome.scope().link())
+        && counts.isOverWithout(it -> isAbsent(it, now));
+  }
+
+  private @Nullable Outcome outcomeFor(int partition) {
+    Outcome outcome = state.outcome;
+    if (outcome == null || state.passedOver.contains(partition)) {
+      return null;
+    }
+    return state.withinReach.contains(partition)
+        ? new Outcome(outcome.id(), outcome.scope(), Review.Extent.PARTIAL)
+        : outcome;
+  }
+
+  private boolean isUntold(int partition) {
+    Report report = reports.of(partition);
+    Outcome outcome = outcomeFor(partition);
+    return report != null && outcome != null && !partOf(report).last().equals(outcome.id());
+  }
+
+  /** Any brief has the outcome, and a partition that has joined counts unasked. */
+  private void briefIfDue(int partition, Request request, long patience, long now) {
+    Briefed last = briefed.get(partition);
+    if (last == null
+        || Math.abs(now - last.at) >= patience
+        || (request == Request.NOTHING && last.serial < outcomeSerial())
+        || (request != Request.NOTHING && last.request == Request.NOTHING)) {
+      brief(partition, request, now);
     }
   }
 
-  /** Returns whether all who can answer have. */
-  private boolean completeSurvey(long now) {
-    boolean complete = true;
-    for (int partition : survey.unanswered()) {
-      if (silentSince.containsKey(partition) || search.skipped().contains(partition)) {
-        search.skip(partition);
-      } else {
-        send(partition, new ReviewMessage.Survey(scope), now);
-        complete = false;
-      }
-    }
-    return complete;
+  private long outcomeSerial() {
+    return state.outcome == null ? 0 : state.outcome.id().count();
   }
 
-  private void send(int partition, ReviewMessage message, long now) {
-    Sent last = sent.get(partition);
-    long patience = Math.abs(now - busyUntil) < RESEND_MICROS ? BUSY_RESEND_MICROS : RESEND_MICROS;
-    if (last == null || !last.message.equals(message) || Math.abs(now - last.at) >= patience) {
-      sent.put(partition, new Sent(message, now));
-      outputs.send(partition, message.frame());
-    }
+  private void brief(int partition, Request request, long now) {
+    briefed.put(partition, new Briefed(state.serial, request, now));
+    var brief =
+        new ReviewMessage.Brief(
+            kind,
+            new Version(tenure, state.serial),
+            host.repairStore.heededLosses().of(partition).foundAt(),
+            outcomeFor(partition),
+            open(),
+            request);
+    host.outputs.send(partition, brief.frame());
   }
 
   void receive(int partition, ReviewMessage message, long now) {
-    if (!message.scope().equals(scope)) {
-      return;
-    }
-    forgotten |= message instanceof ReviewMessage.Forgotten;
-    if (message instanceof ReviewMessage.Stepped stepped) {
-      search.take(partition, stepped.result());
-      busyUntil = now;
-      sendSteps(now);
-    } else if (message instanceof ReviewMessage.Surveyed surveyed) {
-      survey.take(partition, surveyed.flows());
+    forgetAfterALoss();
+    switch (message) {
+      case ReviewMessage.Question(long link) ->
+          brief(partition, isOpen(link) ? Request.JOIN : Request.NOTHING, now);
+      case Counts it when isOpen(it.link()) -> {
+        if (counts.take(partition, it)) {
+          storedCounts.put(partition, it);
+        }
+      }
+      case Counts _ -> brief(partition, Request.NOTHING, now);
+      case ReviewMessage.Surveyed it when isOpen(it.link()) -> survey.take(partition, it.flows());
+      case ReviewMessage.Surveyed _, ReviewMessage.Brief _ -> {}
     }
   }
 }

@@ -3,12 +3,12 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.flow.Callees;
 import dev.unpick.core.flow.Flows;
 import dev.unpick.core.flow.Reach;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Finds the services to which a decision in an absent partition could lead. An effect's result can
@@ -18,7 +18,6 @@ final class OutageSurvey {
   private final Reports reports;
   private final Set<Integer> present = new TreeSet<>();
   private final Map<String, Flows> flows = new TreeMap<>();
-  private @Nullable Set<String> reached;
 
   OutageSurvey(Reports reports) {
     this.reports = reports;
@@ -28,28 +27,34 @@ final class OutageSurvey {
     if (isKnown(partition)) {
       flows.merge(serviceOf(partition), own, Flows::plus);
     }
-    reached = present.add(partition) ? null : reached;
+    present.add(partition);
   }
 
-  /** These count as absent. */
-  List<Integer> unanswered() {
-    return reports.partitions().stream().filter(it -> !present.contains(it)).toList();
+  Set<Integer> unanswered() {
+    return partitionsThat(it -> !present.contains(it));
   }
 
-  boolean reaches(int partition) {
-    if (!present.contains(partition) || !isKnown(reports.partitions().size())) {
-      return true;
+  /**
+   * The partitions that some may lead to, and those themselves. Name all that have not answered.
+   */
+  Set<Integer> reachedFrom(Set<Integer> absent) {
+    if (!isKnown(reports.partitions().size())) {
+      return partitionsThat(_ -> true);
     }
-    if (reached == null) {
-      reached = follow();
-    }
-    return reached.contains(serviceOf(partition));
+    Set<String> reached = follow(absent);
+    return partitionsThat(it -> absent.contains(it) || reached.contains(serviceOf(it)));
   }
 
-  private Set<String> follow() {
+  private Set<Integer> partitionsThat(Predicate<Integer> test) {
+    return reports.partitions().stream()
+        .filter(test)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private Set<String> follow(Set<Integer> absent) {
     var sources = new TreeSet<String>();
     Callees called = Callees.NONE;
-    for (int partition : unanswered()) {
+    for (int partition : absent) {
       sources.add(serviceOf(partition));
       called = called.plus(reports.callees(partition));
     }

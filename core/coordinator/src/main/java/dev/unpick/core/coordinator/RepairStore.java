@@ -40,6 +40,7 @@ final class RepairStore {
   private final AuthorIndex deciders;
   private final RepairQuestions questions;
   private final MoveCopies moves;
+  private final HeededLosses heededLosses;
   private final StateTable<String, Long> revokedAt;
   private final LostAuthors lostAuthors = new LostAuthors(this);
   private final Map<Long, Repair> active = new TreeMap<>();
@@ -67,6 +68,7 @@ final class RepairStore {
     deciders = new AuthorIndex(staging, Tables.Control.REPAIRS_BY_DECIDER);
     questions = new RepairQuestions(staging, this);
     moves = new MoveCopies(staging, this);
+    heededLosses = new HeededLosses(staging);
     revokedAt =
         staging.table(
             Spaces.CONTROL,
@@ -104,6 +106,10 @@ final class RepairStore {
 
   Reinstated reinstated() {
     return reinstated;
+  }
+
+  HeededLosses heededLosses() {
+    return heededLosses;
   }
 
   RepairQuestions questions() {

@@ -4,6 +4,7 @@ import dev.unpick.core.control.Epochs;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.coordinator.HeededLosses.Heeded;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Outputs;
 import dev.unpick.core.loss.HistoryCheck;
@@ -12,12 +13,8 @@ import dev.unpick.core.loss.LeaderTerms;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Staging;
-import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
-import dev.unpick.model.store.Tables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,20 +41,10 @@ final class ReportValidator {
   private final HistoryCheck check;
   private final LeaderTerms tenures;
   private final LostRevocations lostRevocations;
-  private final StateTable<Integer, Heeded> heeded;
+  private final HeededLosses heeded;
   private final Map<Integer, Lineage.Stamp> vetted = new HashMap<>();
   private final Map<Integer, Survey> surveys = new HashMap<>();
   private final LossReports lossReports = new LossReports();
-
-  /** A partition's last loss, and the repair that asks about it. Format 3 has none. */
-  private record Heeded(long foundAt, long redo) {
-    static final Heeded NONE = new Heeded(0, 0);
-
-    static final Codec<Heeded> CODEC =
-        new Codec<>(
-            (out, it) -> out.number(it.foundAt).number(it.redo),
-            in -> new Heeded(in.number(), in.hasMore() ? in.number() : 0));
-  }
 
   /** A partition's latest word, and its revocation log as far as that has been read. */
   private record Survey(Report report, Lineage.Footing footing, LostRevocations.Reading log) {}
@@ -93,12 +80,7 @@ final class ReportValidator {
             tenures,
             () -> repairStore.coordinatorState().lastRepair,
             new HistoryCheck.Listener() {});
-    heeded =
-        staging.table(
-            Spaces.CONTROL,
-            Tables.Control.HEEDED_REPORTS,
-            id -> Keys.of(id.longValue()),
-            Heeded.CODEC);
+    heeded = repairStore.heededLosses();
     lostRevocations = new LostRevocations(staging, repairStore.revocations());
   }
 
@@ -114,21 +96,17 @@ final class ReportValidator {
   }
 
   Lineage.Mandate mandateFor(int partition) {
-    Heeded loss = heededOf(partition);
+    Heeded loss = heeded.of(partition);
     return new Lineage.Mandate(
         tenures.stamp(repairStore.coordinatorState().lastRepair),
         vetted.get(partition),
-        loss.foundAt,
-        repairStore.questions().isOpen(LossQuestions.of(loss.redo)),
+        loss.foundAt(),
+        repairStore.questions().isOpen(LossQuestions.of(loss.redo())),
         lastRestore.forNewcomers(),
         erasures.nextFor(partition),
         erasures.takenBy(partition),
         erasures.lastStamp(),
         erasures.purges());
-  }
-
-  private Heeded heededOf(int partition) {
-    return Objects.requireNonNullElse(heeded.get(partition), Heeded.NONE);
   }
 
   HistoryCheck check() {
@@ -143,11 +121,11 @@ final class ReportValidator {
       if (!rollCall.isOpen()) {
         erasures.askAboutLost(footing, repairStore, now);
       }
-      if (footing.lossFoundAt() > heededOf(partition).foundAt) {
+      if (footing.lossFoundAt() > heeded.of(partition).foundAt()) {
         lossReports.add(new LossReports.Loss(partition, report, footing), now);
         heedLosses(now);
       }
-      return footing.lossFoundAt() <= heededOf(partition).foundAt;
+      return footing.lossFoundAt() <= heeded.of(partition).foundAt();
     }
     Survey last = surveys.get(partition);
     LostRevocations.Reading log =

@@ -3,6 +3,7 @@ package dev.unpick.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Output;
+import dev.unpick.core.Ready;
 import dev.unpick.core.control.MovePage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.control.ReviewStatus;
@@ -12,114 +13,190 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Outputs;
 import dev.unpick.core.review.Review;
 import dev.unpick.core.review.ReviewMessage;
+import dev.unpick.core.review.ReviewMessage.Brief;
+import dev.unpick.core.review.ReviewMessage.Counts;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.api.SearchStep;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.sdk.Service;
-import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class EffectReviewsTest {
   private static final int PARTITIONS = 500;
-  private static final int STEPS_EACH = 3;
-  private static final long MICROS_PER_ANSWER = 5_000;
+  private static final long MICROS_PER_STEP = 5_000;
 
-  private record Asked(int partition, ReviewMessage.Step message) {}
-
+  private final Catalog catalog = new Catalog().add(Service.named("shop").build(), PARTITIONS);
+  private final MemoryStore store = new MemoryStore();
   private final Outputs outputs = new Outputs(Catalog.COORDINATOR);
-  private final Queue<Asked> underWay = new ArrayDeque<>();
-  private int ended;
+  private final Map<Integer, Long> silentSince = new HashMap<>();
 
-  @Test
-  void aCoordinatorThatIsSlowToReadAnswersDoesNotBuryItselfInRepeats() {
-    long now = 1_000_000;
-    var reviews = new EffectReviews(Review.Kind.STEPS, allWithSources(now), outputs, Map.of(), now);
+  /** The last that each partition has had. */
+  private final Map<Integer, Brief> briefs = new HashMap<>();
 
-    for (int answers = 0; answers < 3 * STEPS_EACH * PARTITIONS && ended == 0; answers++) {
-      now += MICROS_PER_ANSWER;
-      reviews.run(2, Map.of(), true, now);
-      collect();
-      Asked next = underWay.poll();
-      if (next != null) {
-        reviews.receive(next.partition, answer(next.message), now);
+  private Staging staging;
+  private RepairStore repairStore;
+  private EffectReviews reviews;
+  private long term;
+  private long now = 1_000_000;
+  private int sent;
+
+  /** Starts a leader, on what the last has committed. Every partition has sources, and waits. */
+  private void lead(Review.Kind kind) {
+    now += MICROS_PER_STEP;
+    staging = new Staging(store, ++term, 16);
+    repairStore = new RepairStore(staging);
+    var reports = new Reports(staging, catalog);
+    report(reports, Version.NONE, now);
+    var host = new EffectReviews.Host(staging, repairStore, reports, outputs, silentSince);
+    reviews = new EffectReviews(kind, host, now);
+  }
+
+  private void step(long epoch) {
+    now += MICROS_PER_STEP;
+    reviews.run(epoch, Map.of(), true, now);
+    outputs.stamp(_ -> new Envelope(Catalog.COORDINATOR, List.of()).stamps());
+    Ready ready = outputs.drain(staging.seal());
+    if (ready.batch() != null) {
+      assertThat(store.apply(ready.batch())).isTrue();
+      staging.committed(ready.batch().id());
+    }
+    for (Output output : ready.outputs()) {
+      var send = (Output.Send) output;
+      for (Frame frame : Envelope.CODEC.decode(send.message()).frames()) {
+        sent++;
+        briefs.put(
+            send.group(), (Brief) ReviewMessage.CODEC.decode(((Frame.Review) frame).bytes()));
       }
     }
+  }
 
-    assertThat(ended).isEqualTo(PARTITIONS);
+  private long link() {
+    return briefs.get(1).open().link();
+  }
+
+  private void count(int partition, long link, Map<Integer, Long> to, Map<Integer, Long> from) {
+    reviews.receive(partition, new Counts(link, false, to, List.of(), from), now);
+  }
+
+  private void countNothingFrom(int first, long link) {
+    IntStream.rangeClosed(first, PARTITIONS).forEach(it -> count(it, link, Map.of(), Map.of()));
+  }
+
+  private long told() {
+    return briefs.values().stream().filter(it -> it.outcome() != null).count();
+  }
+
+  @Test
+  void aCoordinatorThatIsSlowToReadCountsDoesNotBuryItselfInRepeats() {
+    lead(Review.Kind.STEPS);
+    step(2);
+    long link = link();
+
+    for (int partition = 1; partition <= PARTITIONS; partition++) {
+      count(partition, link, Map.of(), Map.of());
+      step(2);
+    }
+
+    assertThat(told()).isEqualTo(PARTITIONS);
+    assertThat(sent).isLessThan(7 * PARTITIONS);
   }
 
   @Test
   void stepsAreSearchedOnlyForWhatIsReleased() {
-    long now = 1_000_000;
-    var reviews = new EffectReviews(Review.Kind.STEPS, allWithSources(now), outputs, Map.of(), now);
+    lead(Review.Kind.STEPS);
+    step(0);
+    assertThat(briefs).isEmpty();
 
-    for (long released : new long[] {0, 2}) {
-      reviews.run(released, Map.of(), true, now);
-      collect();
+    step(2);
 
-      assertThat(underWay.stream().map(it -> it.message.scope().epoch()).distinct())
-          .isEqualTo(released == 0 ? List.of() : List.of(released));
-    }
+    assertThat(briefs.get(1).open().epoch()).isEqualTo(2);
   }
 
   @ParameterizedTest
   @EnumSource
-  void aSearchEndsThoughRepairsKeepComing_andTheNextIsForTheLatest(Review.Kind kind) {
-    long now = 1_000_000;
-    Reports reports = allWithSources(now);
-    var reviews = new EffectReviews(kind, reports, outputs, Map.of(), now);
-    long epoch = 0;
+  void aSearchEndsThoughRepairsAndLeadersKeepComing_andTheNextIsForTheLatest(Review.Kind kind) {
+    lead(kind);
+    long epoch = 2;
+    step(epoch);
+    long link = link();
 
-    for (int answers = 0; answers < 3 * STEPS_EACH * PARTITIONS && ended == 0; answers++) {
-      epoch += 2;
-      reviews.run(epoch, Map.of(), true, now);
-      collect();
+    for (int partition = 1; partition <= PARTITIONS; partition++) {
       assertThat(reviews.earliestEpoch(epoch)).isEqualTo(2);
-      Asked next = underWay.poll();
-      if (next != null) {
-        reviews.receive(next.partition, answer(next.message), now);
+      if (partition % 50 == 0) {
+        lead(kind);
       }
+      count(partition, link, Map.of(), Map.of());
+      step(epoch += 2);
     }
-    assertThat(ended).isEqualTo(PARTITIONS);
+    step(epoch);
 
-    report(reports, new Version(now, 1), now);
-    reviews.run(epoch, Map.of(), true, now);
-    collect();
-    assertThat(underWay.element().message.scope().epoch()).isEqualTo(epoch);
+    assertThat(briefs.values())
+        .hasSize(PARTITIONS)
+        .allMatch(it -> it.outcome().scope().link() == link)
+        .allMatch(it -> it.open().epoch() == 2 + 2 * PARTITIONS);
   }
 
-  private void collect() {
-    outputs.stamp(_ -> new Envelope(Catalog.COORDINATOR, List.of()).stamps());
-    for (Output output : outputs.drain(null).outputs()) {
-      var send = (Output.Send) output;
-      for (Frame frame : Envelope.CODEC.decode(send.message()).frames()) {
-        ReviewMessage message = ReviewMessage.CODEC.decode(((Frame.Review) frame).bytes());
-        if (message instanceof ReviewMessage.Step step) {
-          underWay.add(new Asked(send.group(), step));
-        }
-        ended += message instanceof ReviewMessage.End ? 1 : 0;
-      }
-    }
+  /** The sums are equal, but 2 has counted before the packet of 1 came, and 3 after 2 went on. */
+  @Test
+  void aSearchIsNotOverWhileAPacketIsUnaccountedFor() {
+    lead(Review.Kind.DECISIONS);
+    step(2);
+    long link = link();
+    countNothingFrom(2, link);
+    count(1, link, Map.of(2, 1L), Map.of());
+    count(3, link, Map.of(), Map.of(2, 1L));
+    step(2);
+    assertThat(told()).isZero();
+
+    reviews.receive(2, new Counts(link, false, Map.of(3, 1L), List.of(3), Map.of(1, 1L)), now);
+    step(2);
+    assertThat(told()).isZero();
+
+    count(2, link, Map.of(3, 1L), Map.of(1, 1L));
+    step(2);
+    assertThat(told()).isEqualTo(PARTITIONS);
   }
 
-  private static ReviewMessage answer(ReviewMessage.Step asked) {
-    int number = asked.step().number();
-    var state = number + 1 < STEPS_EACH ? SearchStep.State.BUSY : SearchStep.State.IDLE;
-    return new ReviewMessage.Stepped(
-        asked.scope(), new SearchStep.Result(number, state, List.of()));
+  @Test
+  void aLongOutageGivesAPartialOutcome_andTheSameSearchEndsOnceItIsOver() {
+    lead(Review.Kind.STEPS);
+    step(2);
+    long link = link();
+    countNothingFrom(2, link);
+    silentSince.put(1, now);
+    now += Maintenance.OUTAGE_MICROS;
+    step(2);
+    assertThat(briefs.get(2).outcome().extent()).isEqualTo(Review.Extent.PARTIAL);
+
+    silentSince.clear();
+    silentSince.put(2, now - Maintenance.OUTAGE_MICROS);
+    step(2);
+    count(1, link, Map.of(), Map.of());
+    step(2);
+
+    assertThat(briefs.get(3).outcome().extent()).isEqualTo(Review.Extent.WHOLE);
   }
 
-  private static Reports allWithSources(long now) {
-    var catalog = new Catalog().add(Service.named("shop").build(), PARTITIONS);
-    var reports = new Reports(new Staging(new MemoryStore(), 1, 16), catalog);
-    report(reports, Version.NONE, now);
-    return reports;
+  @Test
+  void aLossBeginsAnotherSearch_andNoEarlierOutcomeCounts() {
+    lead(Review.Kind.DECISIONS);
+    step(2);
+    long link = link();
+    countNothingFrom(1, link);
+    step(2);
+    assertThat(told()).isEqualTo(PARTITIONS);
+
+    repairStore.amend().losses++;
+    step(2);
+
+    assertThat(told()).isZero();
+    assertThat(link()).isNotEqualTo(link);
   }
 
   /** Every partition says which review it goes by. */

@@ -18,9 +18,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -45,11 +43,18 @@ public final class DependentSearch {
 
   /** Where a search starts. */
   public interface Sources {
-    /** Looks at the next candidate, and returns false if there is none. */
-    boolean addNext(DependentSearch search);
+    /** Looks at the next candidate, and returns where that is. Null if there is none. */
+    @Nullable Cursor addNext(DependentSearch search, Cursor after);
   }
 
-  private record Visited(Position position, boolean left, boolean callsOnly) {}
+  /**
+   * The last source that a search has looked at.
+   *
+   * @param effect the name of that action's effect, if the sources are effects
+   */
+  public record Cursor(Position position, String effect) {
+    static final Cursor START = new Cursor(Position.START, "");
+  }
 
   private final Parts parts;
   private final Outbox outbox;
@@ -58,13 +63,9 @@ public final class DependentSearch {
   private final long throughClock;
   private final Sources sources;
   private final BiConsumer<Revised, Source> visitor;
-  private final Set<Visited> visited = new HashSet<>();
-
+  private final SearchState state = new SearchState();
   private final ReaderSearch readers;
-  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Lead> outgoing = new ArrayList<>();
-  private boolean hasAllSources;
-  private int doneInStep;
   private SearchStep.Result last = new SearchStep.Result(-1, SearchStep.State.BUSY, List.of());
 
   /**
@@ -87,7 +88,7 @@ public final class DependentSearch {
     this.throughClock = throughClock;
     this.sources = sources;
     this.visitor = visitor;
-    readers = new ReaderSearch(parts, this.actions, throughClock, this);
+    readers = new ReaderSearch(parts, this.actions, throughClock, state, this);
   }
 
   /** The actions of a listing, as far as a decision can change them. */
@@ -110,18 +111,26 @@ public final class DependentSearch {
 
   private static Sources each(
       Function<Position, @Nullable Position> listing, BiConsumer<DependentSearch, Position> add) {
-    return new Sources() {
-      private Position after = Position.START;
-
-      @Override
-      public boolean addNext(DependentSearch search) {
-        Position next = listing.apply(after);
-        if (next != null) {
-          after = next;
-          add.accept(search, next);
-        }
-        return next != null;
+    return (search, after) -> {
+      Position next = listing.apply(after.position);
+      if (next == null) {
+        return null;
       }
+      add.accept(search, next);
+      return new Cursor(next, "");
+    };
+  }
+
+  /** The steps of repairs that are not right yet. */
+  static Sources openSteps() {
+    return (search, after) -> {
+      var last = new EffectId(new ActionId(search.parts.id(), after.position), after.effect);
+      EffectId next = search.outbox.holds().nextStep(after.equals(Cursor.START) ? null : last);
+      if (next == null) {
+        return null;
+      }
+      search.addEffect(next, search.outbox.holds().isLeft(next));
+      return new Cursor(next.action().position(), next.name());
     };
   }
 
@@ -143,68 +152,65 @@ public final class DependentSearch {
   }
 
   /** A message may tell of an effect from anywhere in the same request. */
-  void addEffect(EffectId effect, boolean left) {
+  private void addEffect(EffectId effect, boolean left) {
     Revised action = actions.apply(effect.action().position());
     if (action != null) {
       visitWithParent(action, new Source(effect.toString(), left, false));
     }
   }
 
+  /** For a search whose asker carries the leads. */
   public SearchStep.Result take(SearchStep step) {
-    return Objects.requireNonNull(advance(step, TASKS_PER_STEP));
-  }
-
-  /** Does up to a number of a step's tasks. Null if it must be given the same step again. */
-  SearchStep.@Nullable Result advance(SearchStep step, int most) {
     if (step.number() <= last.number()) {
       return last;
     }
     if (step.number() > last.number() + 1) {
       return step.lost();
     }
-    if (doneInStep == 0) {
-      step.leads().forEach(this::pass);
-    }
-    long heldLimit = parts.staging().heldBytes() + QuotaMeter.LIMIT;
-    for (int end = doneInStep + most;
-        doneInStep < TASKS_PER_STEP && isBusy() && parts.staging().heldBytes() < heldLimit;
-        doneInStep++) {
-      if (doneInStep == end) {
-        return null;
-      } else if (tasks.isEmpty()) {
-        hasAllSources = !sources.addNext(this);
-      } else {
-        tasks.remove().run();
-      }
-    }
-    doneInStep = 0;
-    last = new SearchStep.Result(step.number(), state(), List.copyOf(outgoing));
-    outgoing.clear();
-    if (!isBusy()) {
-      actions.clear();
-    }
+    step.leads().forEach(this::pass);
+    List<Lead> leads = advance(TASKS_PER_STEP);
+    var busy = isBusy() ? SearchStep.State.BUSY : SearchStep.State.IDLE;
+    last = new SearchStep.Result(step.number(), isFull() ? SearchStep.State.FULL : busy, leads);
     return last;
   }
 
-  private boolean isBusy() {
-    return !tasks.isEmpty() || !hasAllSources;
-  }
-
-  private SearchStep.State state() {
-    long room = Math.max(LEAST_MARKS, parts.workers().memory() / BYTES_PER_MARK);
-    if (visited.size() + readers.marks() + tasks.size() > room) {
-      return SearchStep.State.FULL;
+  /** Does up to a number of tasks, and returns their leads into other partitions. */
+  List<Lead> advance(int most) {
+    long heldLimit = parts.staging().heldBytes() + QuotaMeter.LIMIT;
+    for (int done = 0; done < most && isBusy() && parts.staging().heldBytes() < heldLimit; done++) {
+      switch (state.takeTask()) {
+        case null -> state.moveTo(sources.addNext(this, Objects.requireNonNull(state.cursor())));
+        case Task.Follow it -> follow(it.lead());
+        case Task.Visit it -> visit(unlessVisited(it.action(), it.source()), it.source());
+        case Task.NextSets it -> readers.run(it);
+        case Task.Scans it -> readers.run(it);
+        case Task.Reader it -> readers.run(it);
+      }
     }
-    return isBusy() ? SearchStep.State.BUSY : SearchStep.State.IDLE;
+    if (!isBusy()) {
+      actions.clear();
+    }
+    List<Lead> leads = List.copyOf(outgoing);
+    outgoing.clear();
+    return leads;
   }
 
-  void later(Runnable task) {
-    tasks.add(task);
+  SearchState state() {
+    return state;
+  }
+
+  boolean isBusy() {
+    return state.tasks() > 0 || state.cursor() != null;
+  }
+
+  /** Whether it has reached more actions than it has memory for. */
+  boolean isFull() {
+    return state.size() > Math.max(LEAST_MARKS, parts.workers().memory() / BYTES_PER_MARK);
   }
 
   void pass(Lead lead) {
     if (lead.partition() == parts.id()) {
-      later(() -> follow(lead));
+      state.add(new Task.Follow(lead));
     } else {
       outgoing.add(lead);
     }
@@ -271,12 +277,12 @@ public final class DependentSearch {
   }
 
   private void visitLater(Position position, Source source) {
-    later(() -> visit(unlessVisited(position, source), source));
+    state.add(new Task.Visit(position, source));
   }
 
   /** Many ways lead to one action, and reading it is most of a visit's cost. */
   @Nullable Revised unlessVisited(Position position, Source source) {
-    return visited.contains(new Visited(position, source.left(), source.callsOnly()))
+    return state.has(new Mark.Visited(position, source.left(), source.callsOnly()))
         ? null
         : actions.apply(position);
   }
@@ -286,10 +292,11 @@ public final class DependentSearch {
       return;
     }
     Position position = action.action().position();
-    if (position.clock() > throughClock
-        || !visited.add(new Visited(position, source.left(), source.callsOnly()))) {
+    var mark = new Mark.Visited(position, source.left(), source.callsOnly());
+    if (position.clock() > throughClock || state.has(mark)) {
       return;
     }
+    state.mark(mark);
     visitor.accept(action, source);
     runsOf(action)
         .flatMap(run -> run.calls().stream())
@@ -314,12 +321,12 @@ public final class DependentSearch {
       parts
           .ruleCells()
           .changedBy(action, writes)
-          .forEach((row, cells) -> later(() -> readers.followRuleCells(row, cells, from, source)));
+          .forEach((row, cells) -> readers.queueRuleCells(row, cells, from, source));
     } else {
       writes
           .map(Write::effect)
           .distinct()
-          .forEach(write -> later(() -> readers.followWrite(write, from, source)));
+          .forEach(write -> readers.queueWrite(write, from, source));
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.unpick.core.dependents;
 
+import dev.unpick.core.dependents.Mark.Counter;
+import dev.unpick.core.dependents.Mark.Span;
+import dev.unpick.core.dependents.Mark.Swing;
 import dev.unpick.core.history.CounterMarks;
 import dev.unpick.core.history.ReadAges;
 import dev.unpick.core.history.Terms;
@@ -11,36 +14,15 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Lead;
 import dev.unpick.model.api.Lead.Source;
-import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Write;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Finds in the index who read, looked up, scanned or guarded what a dependent action wrote. */
 final class ReaderSearch {
-  /** Postings under a term, up to where their cells are next set. */
-  private record Span(long term, long mask, long cells, Position until, boolean left) {
-    /** The further an action is past the end, the older its look-up must be to lie within. */
-    long lookUpsAt(Position action) {
-      return mask & ReadAges.atLeast(false, action.clock() - until.clock());
-    }
-  }
-
   private record CellsOfRow(RowRef row, long cells) {}
-
-  /** A counter, up to where it is next set. */
-  private record Counter(RowRef row, int cell, Position until) {}
-
-  /** How far all the writes that have been found could move one, and where the first is. */
-  private record Swing(Position from, long size) {
-    Swing plus(Swing other) {
-      return new Swing(Position.min(from, other.from), CounterMarks.widen(size, other.size));
-    }
-  }
 
   /** Ranges of positions, joined where they touch. */
   private static final class Stretches {
@@ -63,26 +45,23 @@ final class ReaderSearch {
   private final Parts parts;
   private final WideActions actions;
   private final long throughClock;
+  private final SearchState state;
   private final DependentSearch dependents;
-
-  /** From where each span has been searched. */
-  private final Map<Span, Position> searched = new HashMap<>();
 
   /** Where the index has only sets that no longer stand. Each earlier write would pass them all. */
   private final Map<CellsOfRow, Stretches> unset = new HashMap<>();
 
-  private final Map<Counter, Swing> swings = new HashMap<>();
-
-  ReaderSearch(Parts parts, WideActions actions, long throughClock, DependentSearch dependents) {
+  ReaderSearch(
+      Parts parts,
+      WideActions actions,
+      long throughClock,
+      SearchState state,
+      DependentSearch dependents) {
     this.parts = parts;
     this.actions = actions;
     this.throughClock = throughClock;
+    this.state = state;
     this.dependents = dependents;
-  }
-
-  /** How many spans and counters it remembers. */
-  int marks() {
-    return searched.size() + swings.size();
   }
 
   void followLookUps(Lead.LookUps reads) {
@@ -97,102 +76,95 @@ final class ReaderSearch {
         reads.from(),
         Limits.LOOKUP_AGE_MICROS,
         source,
-        seen -> seen.remotes().stream().anyMatch(read -> isAmong(read, reads)));
+        new Task.LookUp(reads));
   }
 
-  private static boolean isAmong(Reads.Remote read, Lead.LookUps reads) {
-    return !read.cited()
-        && read.partition() == reads.owner()
-        && read.row().equals(reads.row())
-        && (read.mask() & reads.cells()) != 0
-        && reads.from().isBefore(read.point())
-        && !reads.until().isBefore(read.point());
+  void queueRuleCells(RowRef row, long cells, Position from, Source source) {
+    state.add(new Task.NextSets(row, cells, Map.of(), from, from, source));
   }
 
-  void followRuleCells(RowRef row, long cells, Position from, Source source) {
-    findNextSets(row, null, cells, from, from, source);
-  }
-
-  void followWrite(Write write, Position from, Source source) {
+  void queueWrite(Write write, Position from, Source source) {
     RowRef row = write.row();
-    findNextSets(row, write, write.setMask() | write.addMask(), from, from, source);
+    long cells = write.setMask() | write.addMask();
+    // An effect that is not carried out changes no value, and a guard tells of none.
+    long counters = source.isAction() ? cells & parts.schema().counters(row.table()) : 0;
+    state.add(new Task.NextSets(row, cells, swingsOf(write, counters), from, from, source));
     if (write.sets(0) && parts.schema().isScannable(row.table())) {
-      long term = Terms.row(Terms.range(row.table(), row.key()));
-      search(
-          new Span(
-              term, Terms.reads(Cells.EXISTENCE), Cells.EXISTENCE, Position.END, source.left()),
-          from,
-          0,
-          source,
-          seen -> seen.scans().stream().anyMatch(scan -> scan.table() == row.table()));
+      state.add(new Task.Scans(row, from, source));
     }
   }
 
-  /**
-   * Follows each of some cells up to its next set, which comes after a position.
-   *
-   * @param write null if no guard on them matters
-   */
-  private void findNextSets(
-      RowRef row, @Nullable Write write, long cells, Position from, Position after, Source source) {
+  private static Map<Integer, Long> swingsOf(Write write, long counters) {
+    Map<Integer, Long> swings = counters == 0 ? Map.of() : new TreeMap<>();
+    for (long rest = counters; rest != 0; rest &= rest - 1) {
+      int cell = Cells.first(rest);
+      swings.put(
+          cell, write.sets(cell) ? Long.MAX_VALUE : Terms.gap(write.values().get(cell).count(), 0));
+    }
+    return swings;
+  }
+
+  void run(Task.Scans task) {
+    RowRef row = task.row();
+    long term = Terms.row(Terms.range(row.table(), row.key()));
+    long mask = Terms.reads(Cells.EXISTENCE);
+    var span = new Span(term, mask, Cells.EXISTENCE, Position.END, task.source().left());
+    search(span, task.from(), 0, task.source(), new Task.Scan(row.table()));
+  }
+
+  void run(Task.NextSets task) {
+    RowRef row = task.row();
+    long cells = task.cells();
     var cellsOfRow = new CellsOfRow(row, cells);
     Stretches known = unset.get(cellsOfRow);
-    Position start = known == null ? after : known.endFrom(after);
+    Position start = known == null ? task.after() : known.endFrom(task.after());
     Position next = parts.history().next(Terms.row(row), Terms.sets(cells), start);
     if (next == null || next.clock() > throughClock) {
-      followCells(row, write, cells, from, Position.END, source);
+      followCells(task, cells, Position.END);
       return;
     }
     Revised setter = actions.apply(next);
     Write later = setter == null ? null : setter.current().write(row);
     long ended = later == null ? 0 : cells & later.setMask();
     if (ended != 0) {
-      followCells(row, write, ended, from, next, source);
+      followCells(task, ended, next);
     } else {
       unset.computeIfAbsent(cellsOfRow, _ -> new Stretches()).add(start, next);
     }
     if (ended != cells) {
-      dependents.later(() -> findNextSets(row, write, cells & ~ended, from, next, source));
+      state.add(
+          new Task.NextSets(row, cells & ~ended, task.swings(), task.from(), next, task.source()));
     }
   }
 
-  private void followCells(
-      RowRef row, @Nullable Write write, long cells, Position from, Position until, Source source) {
-    search(
-        new Span(Terms.row(row), Terms.reads(cells), cells, until, source.left()),
-        from,
-        0,
-        source,
-        seen ->
-            seen.rows().stream()
-                .anyMatch(read -> (read.mask() & cells) != 0 && read.row().equals(row)));
-    for (int reader : parts.readers().of(row, cells)) {
-      dependents.pass(new Lead.LookUps(reader, source, parts.id(), row, cells, from, until));
-    }
-    // An effect that is not carried out changes no value, and a guard tells of none.
-    if (write != null && source.isAction()) {
-      followGuards(write, cells, from, until, source);
-    }
-  }
-
-  private void followGuards(Write write, long cells, Position from, Position until, Source source) {
+  private void followCells(Task.NextSets write, long cells, Position until) {
     RowRef row = write.row();
-    for (long rest = cells & parts.schema().counters(row.table()); rest != 0; rest &= rest - 1) {
-      int cell = Cells.first(rest);
-      long swing =
-          write.sets(cell) ? Long.MAX_VALUE : Terms.gap(write.values().get(cell).count(), 0);
-      Swing all = swings.merge(new Counter(row, cell, until), new Swing(from, swing), Swing::plus);
-      long repaired = parts.history().counterMark(row).swingFrom(all.from);
-      long margins = Terms.marginsUpTo(CounterMarks.widen(all.size, repaired));
-      search(
-          new Span(Terms.guards(row, cell), margins, Cells.bit(cell), until, false),
-          all.from,
-          0,
-          source,
-          seen ->
-              seen.guards().stream()
-                  .anyMatch(guard -> guard.cell() == cell && guard.row().equals(row)));
+    Source source = write.source();
+    var span = new Span(Terms.row(row), Terms.reads(cells), cells, until, source.left());
+    search(span, write.from(), 0, source, new Task.RowRead(row, cells));
+    for (int reader : parts.readers().of(row, cells)) {
+      dependents.pass(
+          new Lead.LookUps(reader, source, parts.id(), row, cells, write.from(), until));
     }
+    write
+        .swings()
+        .forEach(
+            (cell, size) -> {
+              if ((cells & Cells.bit(cell)) != 0) {
+                followGuards(new Swing(new Counter(row, cell, until), write.from(), size), source);
+              }
+            });
+  }
+
+  private void followGuards(Swing swing, Source source) {
+    Swing all = state.widen(swing);
+    RowRef row = all.counter().row();
+    int cell = all.counter().cell();
+    long repaired = parts.history().counterMark(row).swingFrom(all.from());
+    long margins = Terms.marginsUpTo(CounterMarks.widen(all.size(), repaired));
+    var span =
+        new Span(Terms.guards(row, cell), margins, Cells.bit(cell), all.counter().until(), false);
+    search(span, all.from(), 0, source, new Task.Guard(row, cell));
   }
 
   /**
@@ -200,32 +172,33 @@ final class ReaderSearch {
    *
    * @param ageMicros how long before its action a read may have been made
    */
-  private void search(
-      Span span, Position from, long ageMicros, Source source, Predicate<Reads> reads) {
-    Position end = searched.getOrDefault(span, span.until);
+  private void search(Span span, Position from, long ageMicros, Source source, Task.Sought sought) {
+    Position end = state.searchedFrom(span);
     Position limit = Position.after(Math.min(end.clock(), throughClock - ageMicros) + ageMicros);
     if (from.isBefore(end)
-        && searchOn(span, from, ageMicros == 0 ? Position.min(end, limit) : limit, source, reads)) {
-      searched.put(span, from);
+        && searchOn(
+            span, from, ageMicros == 0 ? Position.min(end, limit) : limit, source, sought)) {
+      state.mark(new Mark.Searched(span, from));
     }
   }
 
   /** Returns whether the index has anything. */
   private boolean searchOn(
-      Span span, Position after, Position end, Source source, Predicate<Reads> reads) {
-    long mask = span.until.isBefore(after) ? span.lookUpsAt(after) : span.mask;
-    Position next = parts.history().next(span.term, mask, after);
+      Span span, Position after, Position end, Source source, Task.Sought sought) {
+    long mask = span.until().isBefore(after) ? span.lookUpsAt(after) : span.mask();
+    Position next = parts.history().next(span.term(), mask, after);
     if (next == null || end.isBefore(next)) {
       return false;
     }
-    dependents.later(
-        () -> {
-          Revised reader = dependents.unlessVisited(next, source);
-          if (reader != null && reads.test(reader.current().reads())) {
-            dependents.visit(reader, source);
-          }
-          searchOn(span, next, end, source, reads);
-        });
+    state.add(new Task.Reader(span, next, end, sought, source));
     return true;
+  }
+
+  void run(Task.Reader task) {
+    Revised reader = dependents.unlessVisited(task.action(), task.source());
+    if (reader != null && task.sought().isIn(reader.current().reads())) {
+      dependents.visit(reader, task.source());
+    }
+    searchOn(task.span(), task.action(), task.end(), task.source(), task.sought());
   }
 }

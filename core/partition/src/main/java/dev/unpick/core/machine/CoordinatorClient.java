@@ -90,6 +90,7 @@ final class CoordinatorClient {
       @Nullable Reported reported,
       Repairs repairs,
       Outbox outbox,
+      PartitionReviews reviews,
       Recovery recovery,
       LastRestore lastRestore,
       EffectGate gate) {
@@ -112,7 +113,7 @@ final class CoordinatorClient {
     gossip = new Gossip(revocations, parts.post(), parts.id(), parts.catalog().partitionCount());
     earlierFailures = new EarlierFailures(parts);
     earlierUndos = new EarlierUndos(parts, this::requestVerdict);
-    reviews = new PartitionReviews(parts, outbox);
+    this.reviews = reviews;
     followUps = new FollowUps(staging);
     sender = new ReportSender(parts.post(), repairs, gate);
     withheld = staging.register(Spaces.META, Tables.Meta.WITHHELD, Codec.NUMBERS, List.of());
@@ -191,13 +192,10 @@ final class CoordinatorClient {
     followUps.add(verdict);
   }
 
-  boolean workOnReviews() {
-    return reviews.work();
-  }
-
-  void review(ReviewMessage message) {
-    reviews.receive(message, lapse.before());
-    sender.hurry(message instanceof ReviewMessage.End);
+  void review(ReviewMessage message, long now) {
+    if (message instanceof ReviewMessage.Brief brief) {
+      sender.hurry(reviews.follow(brief, lapse.before(), now));
+    }
   }
 
   /** The last report is outdated, or the coordinator has dropped it for its stamps. */

@@ -9,6 +9,7 @@ import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
+import dev.unpick.core.dependents.PartitionReviews;
 import dev.unpick.core.feed.ChangeLog;
 import dev.unpick.core.history.Sweeper;
 import dev.unpick.core.link.Delivery;
@@ -34,6 +35,7 @@ import dev.unpick.core.recovery.Recovery;
 import dev.unpick.core.recovery.SentCalls;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.review.ReviewMessage;
+import dev.unpick.core.review.ReviewScope;
 import dev.unpick.core.state.Backlog;
 import dev.unpick.core.state.ReadSets;
 import dev.unpick.model.Catalog;
@@ -61,6 +63,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   private final Parts parts;
   private final Outbox outbox;
   private final Repairs repairs;
+  private final PartitionReviews reviews;
   private final CoordinatorClient coordinatorClient;
   private final Lookups lookups;
   private final LookAhead lookAhead;
@@ -96,6 +99,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
             parts.staging(), parts.post(), parts.catalog(), parts.id(), parts.settings(), this);
     lastRestore = new LastRestore(parts.staging());
     repairs = new Repairs(parts, outbox, this);
+    reviews = new PartitionReviews(parts, outbox);
     gate = new EffectGate(parts, repairs, lastRestore, now);
     outbox.guardWith(gate);
     lookups = new Lookups(parts, repairs);
@@ -119,7 +123,8 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
             ? new Reported(parts, repairs, lookups, runner, outbox, this::requestVerdict)
             : null;
     coordinatorClient =
-        new CoordinatorClient(parts, reported, repairs, outbox, recovery, lastRestore, gate);
+        new CoordinatorClient(
+            parts, reported, repairs, outbox, reviews, recovery, lastRestore, gate);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, lostCalls);
     sentCalls = new SentCalls(parts, () -> repairs.standing().horizon());
     requests =
@@ -173,6 +178,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   private void doubtUnfinished(HistoryLost loss, long now) {
     outbox.resumed(lastRestore.hasLostAnswers() ? 0 : loss.afterClock());
     inbox.wentBack(now);
+    reviews.wentBack();
     gate.mayHaveMissed();
   }
 
@@ -250,11 +256,14 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
         }
         case Frame.Packet packet when packet.epoch() == Outbox.LINK ->
             outbox.links().receive(from, packet);
+        case Frame.Packet packet when ReviewScope.isLink(packet.epoch()) ->
+            reviews.receive(from, packet, now);
         case Frame.Packet packet -> repairs.receive(from, packet);
         case Frame.Ack ack when ack.epoch() == 0 ->
             parts.calls().acknowledged(from, ack.number(), now);
         case Frame.Ack ack when ack.epoch() == Outbox.LINK ->
             outbox.links().acknowledged(from, ack.number(), now);
+        case Frame.Ack ack when ReviewScope.isLink(ack.epoch()) -> reviews.receive(from, ack, now);
         case Frame.Ack ack -> repairs.receive(from, ack, now);
         case Frame.Align align -> recovery.receive(from, align, now);
         case Frame.MissingCalls missing -> sentCalls.serve(from, missing);
@@ -283,7 +292,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
         case Frame.Recall recall ->
             coordinatorClient.recall(Lineage.Recall.CODEC.decode(recall.bytes()));
         case Frame.Review review ->
-            coordinatorClient.review(ReviewMessage.CODEC.decode(review.bytes()));
+            coordinatorClient.review(ReviewMessage.CODEC.decode(review.bytes()), now);
         case Frame.Inquiry inquiry -> answer(Inquiry.CODEC.decode(inquiry.bytes()), now);
         case Frame.Gossip gossip -> {
           coordinatorClient.hear(from, gossip, now);
@@ -333,13 +342,13 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
     boolean calls = hasRoom && inbox.work(now);
     boolean postings = hasRoom && reposts.work(now);
     boolean receipts = reading.work();
-    boolean reviews = coordinatorClient.workOnReviews();
+    boolean searches = reviews.work();
     lookups.flush(now);
     return (hasRoom && parts.deployments().canRepair() && repairs.work(now))
         || calls
         || postings
         || receipts
-        || reviews;
+        || searches;
   }
 
   @Override
@@ -401,6 +410,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
     lookups.flush(now);
     recovery.flush(now);
     parts.calls().flush(now);
+    reviews.flush(now);
     coordinatorClient.flush(now);
     parts.tail().flush();
     parts.clock().secure(now);

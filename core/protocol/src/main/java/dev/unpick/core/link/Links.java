@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -393,10 +394,24 @@ public final class Links<M> {
 
   /** By peer, the last packet taken from it. */
   public Map<Integer, Long> received() {
-    var received = new TreeMap<Integer, Long>();
-    peers.get().forEach((number, peer) -> received.put(number, peer.received));
-    received.values().removeIf(count -> count == 0);
-    return received;
+    return counts(peer -> peer.received);
+  }
+
+  /** By peer, the last packet that is stored for it. */
+  public Map<Integer, Long> sent() {
+    return counts(peer -> peer.sealed);
+  }
+
+  private Map<Integer, Long> counts(ToLongFunction<Peer> figure) {
+    var counts = new TreeMap<Integer, Long>();
+    peers.get().forEach((number, peer) -> counts.put(number, figure.applyAsLong(peer)));
+    counts.values().removeIf(count -> count == 0);
+    return counts;
+  }
+
+  /** The peers that have yet to acknowledge a stored packet. */
+  public List<Integer> owed() {
+    return active.keySet().stream().filter(to -> acknowledgedBy(to) < lastPacketTo(to)).toList();
   }
 
   private Peer peer(int number) {

@@ -5,23 +5,20 @@ import dev.unpick.model.api.SearchStep;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
-/** Passes leads between the partitions' {@link DependentSearch}es, until all of them are idle. */
+/** Passes the leads of a plan's costing between the partitions, until all of them are idle. */
 public final class ClusterSearch {
   private static final int LEADS_PER_STEP = 1024;
 
   private final Map<Integer, ArrayDeque<Lead>> queued = new TreeMap<>();
   private final Map<Integer, Integer> stepCounts = new TreeMap<>();
-  private final Map<Integer, SearchStep> unanswered = new LinkedHashMap<>();
+  private final Map<Integer, SearchStep> unanswered = new TreeMap<>();
   private final Set<Integer> skipped = new TreeSet<>();
-  private final Set<Integer> ledTo = new TreeSet<>();
   private boolean full;
   private boolean lost;
 
@@ -32,11 +29,6 @@ public final class ClusterSearch {
   /** By partition, the step that it has yet to answer. With none, the search is over. */
   public SortedMap<Integer, SearchStep> unanswered() {
     return new TreeMap<>(unanswered);
-  }
-
-  /** The same, from the one that has waited longest. */
-  public Stream<Map.Entry<Integer, SearchStep>> oldestFirst() {
-    return unanswered.entrySet().stream();
   }
 
   public void take(int partition, SearchStep.Result result) {
@@ -53,7 +45,6 @@ public final class ClusterSearch {
       return;
     }
     for (Lead lead : result.leads()) {
-      ledTo.add(lead.partition());
       queued.computeIfAbsent(lead.partition(), _ -> new ArrayDeque<>()).add(lead);
     }
     if (result.state() == SearchStep.State.BUSY) {
@@ -91,14 +82,6 @@ public final class ClusterSearch {
 
   public Set<Integer> skipped() {
     return skipped;
-  }
-
-  public boolean hasLedTo(int partition) {
-    return ledTo.contains(partition);
-  }
-
-  public boolean hasAsked(int partition) {
-    return stepCounts.containsKey(partition);
   }
 
   /** Whether it was given up, so that anything may hang on its sources. */
