@@ -3,5 +3,7 @@
 - **Found by:** An outside check of the fixes for attached databases, by a model.
 - **How it showed:** One order erased her in the database and in billing while the adapter was down. Her bill was then sent, and billing had her invoice again.
 - **Cause:** The transaction got the [era](../erasure-eras.md) of its recording, though it was committed before the database's erasure.
-- **Open.** A fix dated whatever a database reports before the first order that waits for it. That lost other customers' data, and was taken back: see [N5701](N5701-erasure-drops-anothers-invoice.md).
-- **Test:** `ErasureWithRulesTest.aBillThatWaitsDoesNotBringItsCustomerBackIntoAService`, which is expected to fail.
+- **Tried first:** Dating whatever a database reports before the first order that waits for it. That put it before all later orders too, and lost other customers' data ([N5701](N5701-erasure-drops-anothers-invoice.md)).
+- **Fix:** The era lists the orders that still wait for the database, and is before just those. Listing all of them would add a day's orders to each call of a day's backlog, so it has only those for a key that is among the sent values.
+- **What it leaves:** A handler that looks her key up from another value, and calls that, still makes a row. An order that names only the service does not wait for the adapter, so nothing proves that a bill is older.
+- **Tests:** `ErasureWithRulesTest.aBillThatWaitsDoesNotBringItsCustomerBackIntoAService` and `norBehindOtherOrders_norThroughARepair`.

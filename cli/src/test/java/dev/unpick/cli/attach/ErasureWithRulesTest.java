@@ -9,7 +9,7 @@ import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Erasure;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
-import dev.unpick.testsupport.KnownBug;
+import dev.unpick.testkit.Group;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -74,12 +74,54 @@ class ErasureWithRulesTest extends WithRules {
     shop.settle();
     shop.unpick.settle();
     assertThat(paid()).containsEntry("ann", 50L);
-    KnownBug.stillBreaks(
-        () -> assertThat(shop.unpick.exists(Billing.INVOICES, "ann/ann")).isFalse());
+    assertThat(shop.unpick.exists(Billing.INVOICES, "ann/ann")).isFalse();
 
     run("biller", ShopSql.bill("ann"));
     shop.settle();
     assertThat(shop.unpick.get(Billing.TOTAL, "ann/ann")).as("a later one").isEqualTo(50);
+  }
+
+  @Test
+  void norBehindOtherOrders_norThroughARepair() throws Exception {
+    orderAndBill("ann", "tea");
+    orderAndBill("cy", "tea");
+    shop.unpick.startErasing(List.of("shop.bills:customer", "billing"), "secret");
+    shop.unpick.startErasing(List.of("billing"), "dee");
+    shop.unpick.startErasing(List.of("shop.bills:customer", "billing"), "ann");
+    shop.unpick.advance(Duration.ofSeconds(3));
+    orderAndBill("dee", "tea");
+    shop.unpick.cluster().groups().forEach(Group::restart);
+    shop.unpick.advance(Duration.ofSeconds(3));
+    shop.restartAdapter();
+    shop.settle();
+    shop.revoke("bot");
+    keepAll();
+    assertThat(paid()).containsAllEntriesOf(Map.of("ann", 300L, "cy", 100L, "dee", 100L));
+    assertThat(shop.unpick.exists(Billing.INVOICES, "ann/ann")).isFalse();
+    assertThat(shop.unpick.get(Billing.TOTAL, "cy/cy")).isEqualTo(100);
+    assertThat(shop.unpick.get(Billing.TOTAL, "dee/dee")).isEqualTo(100);
+  }
+
+  @Test
+  void aKeyIsUsedAgainThoughTheDatabasesPartitionHasMissedItsErasure() throws Exception {
+    Group attached = shop.unpick.cluster().partitionOf("shop", "");
+    attached.stop(0);
+    assertThat(shop.unpick.erase(List.of("billing"), "ann").state())
+        .isEqualTo(Erasure.State.ERASED);
+    shop.unpick.cluster().coordinator().stop(0);
+    attached.start();
+    shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
+
+    orderAndBill("ann", "jam");
+    long now = attached.wallClock();
+    shop.redate("to_timestamp(?::numeric / 1e6)", now);
+    shop.restartAdapter();
+    shop.feed();
+    shop.unpick.cluster().coordinator().start();
+    shop.settle();
+    shop.unpick.settle();
+    assertThat(paid()).containsEntry("ann", 50L);
+    assertThat(shop.unpick.exists(Billing.INVOICES, "ann/ann")).isTrue();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.unpick.model.attach;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,12 @@ public record Ruled(
    * @param link the slots of the foreign keys
    */
   public record Copy(String target, long table, int slot, List<Integer> link) {}
+
+  public Stream<String> sentValues() {
+    return sends.stream()
+        .flatMap(sending -> sending.rows().stream())
+        .flatMap(row -> row.values() == null ? Stream.empty() : row.values().values().stream());
+  }
 
   public Ruled with(List<Derivation> others) {
     return new Ruled(others.isEmpty() ? List.of() : rules, others, sends, unwritten, copies);

@@ -2,6 +2,10 @@ package dev.unpick.model.history;
 
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Where a request stands among the orders to erase. Every call, result and posting that the request
@@ -13,18 +17,35 @@ import dev.unpick.model.codec.Codec;
  * @param clock 0 if the partition was in touch with the coordinator. Otherwise it may have missed
  *     orders, and only its clock value can keep the request from counting as earlier than those
  * @param reusesKey whether the request's own key had been erased
+ * @param pending for a database's transaction, the stamps of orders that had been heard of, but
+ *     which that database had yet to carry out
  */
-public record Era(long heard, long clock, boolean reusesKey) {
-  public static final Codec<Era> CODEC =
-      new Codec<>(
-          (out, era) -> out.number(era.heard).number(era.clock).flag(era.reusesKey),
-          in -> new Era(in.number(), in.number(), in.flag()));
+public record Era(long heard, long clock, boolean reusesKey, List<Long> pending) {
+  public static final Codec<Era> CODEC = new Codec<>(Era::write, Era::read);
 
   /** What releases up to 0.7.0 stored has no era. */
   public static final Era UNRECORDED = new Era(0, 0, false);
 
   /** Before every order. */
   public static final Era FIRST = new Era(1, 0, false);
+
+  public Era(long heard, long clock, boolean reusesKey) {
+    this(heard, clock, reusesKey, List.of());
+  }
+
+  private static void write(Encoder out, Era era) {
+    out.number(era.heard).number(era.clock).count(2 * era.pending.size() + (era.reusesKey ? 1 : 0));
+    era.pending.forEach(out::number);
+  }
+
+  private static Era read(Decoder in) {
+    long heard = in.number();
+    long clock = in.number();
+    int packed = in.count();
+    List<Long> pending =
+        packed < 2 ? List.of() : Stream.generate(in::number).limit(packed / 2).toList();
+    return new Era(heard, clock, packed % 2 == 1, pending);
+  }
 
   /** The era that begins with an order. A stamp of 0 stands for no order. */
   public static Era after(long stamp) {
@@ -42,6 +63,6 @@ public record Era(long heard, long clock, boolean reusesKey) {
 
   /** Whether the request came before an order, which deleted a key's rows at a position. */
   public boolean precedes(long stamp, Position erasure) {
-    return heard < stamp && clock < Math.min(stamp, erasure.clock());
+    return (heard < stamp && clock < Math.min(stamp, erasure.clock())) || pending.contains(stamp);
   }
 }

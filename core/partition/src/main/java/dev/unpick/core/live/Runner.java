@@ -59,7 +59,7 @@ public final class Runner {
    * @param amended it is a call with an amendment that is not final yet
    * @param again see {@link Delivery#again}
    * @param late see {@link Delivery#late}
-   * @param era that of the action that has led to it, if one has
+   * @param era that of the action that has led to it, or of the transaction that it records
    */
   record Task(
       Origin origin,
@@ -128,6 +128,12 @@ public final class Runner {
           posting.era());
     }
 
+    Task in(Era other) {
+      return new Task(
+          origin, key, handler, version, input, program, receipts, amended, again, late, payer,
+          account, other);
+    }
+
     Task running(Program other) {
       return new Task(
           origin, key, handler, version, input, other, receipts, amended, again, late, payer,
@@ -178,7 +184,9 @@ public final class Runner {
           Problem.UNAVAILABLE, "Its handler is being checked for a cache. Try again");
     }
     Position cause = task.origin.cause();
-    Era era = cause == null ? parts.erased().era() : task.era.orThatOf(cause);
+    boolean isDated =
+        task.era.isRecorded() && task.origin instanceof Origin.Request it && it.isReported();
+    Era era = cause != null ? task.era.orThatOf(cause) : isDated ? task.era : parts.erased().era();
     if (parts.erased().holdsUp(task.key, era) && !(task.program instanceof Program.Erase)) {
       return new Refused(Problem.UNAVAILABLE, "Its key is being erased. Try again");
     }

@@ -24,7 +24,10 @@ import dev.unpick.model.history.Era;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -72,6 +75,9 @@ public final class ErasedKeys {
 
   /** Each replica watches it in its store. */
   private final Register<Long> purges;
+
+  /** The stamps of the unnamed orders, or null if those have changed. */
+  private @Nullable Map<String, List<Long>> pendingByKey;
 
   private long directedAt;
   private long inTouchFrom;
@@ -175,6 +181,7 @@ public final class ErasedKeys {
         stamp, new Progress(stamp, isAttached ? 1 : part.keys().size(), 0, 0, 0, 0, List.of()));
     if (isAttached) {
       unnamed.put(stamp, new Synced.Erasing(part, 0));
+      pendingByKey = null;
     } else {
       part.keys().forEach(key -> mark(key, stamp, stamp < lossFoundAt));
     }
@@ -203,6 +210,7 @@ public final class ErasedKeys {
     }
     int count = page.names().size();
     unnamed.put(stamp, count == 0 ? null : new Synced.Erasing(due.part(), due.named() + count));
+    pendingByKey = null;
     page.names().forEach(row -> mark(nameOf(row), stamp, false));
     update(
         stamp,
@@ -266,12 +274,38 @@ public final class ErasedKeys {
   }
 
   private Era eraOf(Action request) {
-    long now = request.wallMicros();
-    boolean isInTouch = Math.abs(now - directedAt) <= Lineage.IN_TOUCH_MICROS && now >= inTouchFrom;
     return new Era(
         heard(),
-        isInTouch ? 0 : request.position().clock(),
+        isInTouch(request.wallMicros()) ? 0 : request.position().clock(),
         any() && marks.get(request.key()) != null);
+  }
+
+  /**
+   * The era of a database's transaction that is recorded now. It is before each order that still
+   * waits for the database, of which only those for the keys that it sends are listed.
+   */
+  public Era eraOfTransaction(long committedMicros, Stream<String> sent, long now) {
+    if (pendingByKey == null) {
+      pendingByKey = new HashMap<>();
+      for (var found : unnamed.all(Tables.Meta.ERASURE_PARTS)) {
+        Part order = found.value().part();
+        for (String key : order.keys()) {
+          pendingByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(order.stamp());
+        }
+      }
+    }
+    List<Long> pending =
+        sent.map(pendingByKey::get)
+            .filter(Objects::nonNull)
+            .flatMap(List::stream)
+            .distinct()
+            .sorted()
+            .toList();
+    return new Era(heard(), isInTouch(now) ? 0 : Math.min(committedMicros, now), false, pending);
+  }
+
+  private boolean isInTouch(long now) {
+    return Math.abs(now - directedAt) <= Lineage.IN_TOUCH_MICROS && now >= inTouchFrom;
   }
 
   private long heard() {
@@ -390,7 +424,7 @@ public final class ErasedKeys {
    */
   public Action placed(Action action) {
     if (action.origin().cause() == null) {
-      // A database's transaction has run before its position here, so that proves nothing.
+      // A database's transaction has run before its position here, and comes with its era.
       return isAttached ? action : action.in(eraOf(action));
     }
     ErasureMark mark = any() ? marks.get(action.key()) : null;
