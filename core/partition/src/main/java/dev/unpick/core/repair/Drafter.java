@@ -65,7 +65,8 @@ final class Drafter {
    * @param safe see {@link Scouting#safeUpTo}
    */
   Jobs.@Nullable Job next(Position end, int most, long through, Position frontier, Position safe) {
-    Position bound = Position.min(end, Position.after(through));
+    Position far = queue.refill(publisher::review);
+    Position bound = Position.min(Position.min(end, far), Position.after(through));
     int steps = parts.settings().sliceSteps();
     var quota = Quota.page(Math.min(TAKEN_PER_STEP * steps, most));
     int visits = Math.min(VISITS_PER_STEP * steps, most);

@@ -45,6 +45,12 @@ record MemoryBudget(Settings settings, Workers workers, IntSupplier shares) {
     return share() / 8;
   }
 
+  /** Of no concern to a node. It makes the tiny caches of tests store nearly all visits. */
+  long mostQueuedVisits() {
+    long entries = settings.cacheEntries();
+    return 32 * entries * entries;
+  }
+
   /** For packets that have arrived and wait for the queue, and again for those on their way out. */
   long packets() {
     return Math.max(share() / 8, 64 << 10);

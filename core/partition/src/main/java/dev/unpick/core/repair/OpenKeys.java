@@ -463,7 +463,7 @@ final class OpenKeys {
     }
   }
 
-  private void closeIfIdle(OpenKey key) {
+  void closeIfIdle(OpenKey key) {
     if (!key.busy && key.queue == null && key.status == null && isSettled(key)) {
       cached.remove(key);
       keys.remove(key.name, key);

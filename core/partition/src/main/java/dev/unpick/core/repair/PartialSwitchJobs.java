@@ -77,8 +77,12 @@ record PartialSwitchJobs(History history, OpenKeys keys, RepairQueue queue, Publ
         : Outcome.DONE;
   }
 
+  private boolean mayHaveVisits(OpenKey key) {
+    return key.queue != null || queue.hasFarVisits();
+  }
+
   Outcome switchWhole(OpenKey key) {
-    if (key.queue != null) {
+    if (mayHaveVisits(key)) {
       return Outcome.MISSED;
     }
     publisher.switchNow(key);
@@ -92,7 +96,7 @@ record PartialSwitchJobs(History history, OpenKeys keys, RepairQueue queue, Publ
     if (found.isWhole()) {
       return switchWhole(key);
     }
-    if (found.segment() == null || key.queue != null) {
+    if (found.segment() == null || mayHaveVisits(key)) {
       return look(found);
     }
     publisher.switchPart(key, found, setting, now);

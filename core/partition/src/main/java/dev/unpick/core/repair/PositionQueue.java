@@ -69,6 +69,11 @@ final class PositionQueue<T> {
     return found;
   }
 
+  /** From the last one back. It must not change meanwhile. */
+  Iterable<T> descending() {
+    return () -> runs.reversed().stream().flatMap(run -> run.values.reversed().stream()).iterator();
+  }
+
   /** It must not be empty. */
   T first() {
     return runs.getFirst().values.getFirst();

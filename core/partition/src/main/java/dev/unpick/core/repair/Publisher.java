@@ -173,7 +173,7 @@ final class Publisher {
 
   /** The frontier, as far as it lets keys switch. */
   private Position cleared() {
-    return seal.isFinal() ? frontier() : Position.min(frontier(), order());
+    return seal.isFinal() && !queue.hasFarVisits() ? frontier() : Position.min(frontier(), order());
   }
 
   /**

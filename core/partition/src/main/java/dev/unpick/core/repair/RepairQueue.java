@@ -16,11 +16,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The visits that are still to be made, by key. They are held in memory, and logged. */
+/**
+ * The visits that are still to be made. The first are held in memory by key, and logged. Past its
+ * budget the rest are {@link FarVisits}, of which their keys know nothing. So no job drafts as far
+ * as those, and no key begins to switch while there are any.
+ */
 final class RepairQueue {
-  private static final Codec<Queued> CODEC = new Codec<>(Queued::write, Queued::read);
 
   private static final long MOST_BYTES = 48 << 20;
   private static final int ORDINARY_VISIT_BYTES = 512;
@@ -31,6 +35,7 @@ final class RepairQueue {
   private final UsedCells used;
   private final MemoryBudget memoryBudget;
   private final PendingLog<Queued> log;
+  private final FarVisits far;
   private final int ample;
 
   /** Every visit, those that jobs have taken included. */
@@ -41,10 +46,15 @@ final class RepairQueue {
   /** Those whose jobs would not yet find what they need in the store. */
   private final List<OpenKey> parked = new ArrayList<>();
 
+  /** Those whose last visits in memory have gone to the store. */
+  private final List<OpenKey> emptied = new ArrayList<>();
+
   private long parkedAtBatch;
   private long weight;
 
   record Queued(String key, Position position, Visit visit) {
+    static final Codec<Queued> CODEC = new Codec<>(Queued::write, Queued::read);
+
     /** A call that exists only in the replay has its position with it, which may be long. */
     private static void write(Encoder out, Queued queued) {
       Visit.CODEC.writer().accept(out.text(queued.key), queued.visit);
@@ -84,10 +94,16 @@ final class RepairQueue {
     this.keys = keys;
     used = new UsedCells(staging, epoch);
     ample = AMPLE_PER_SLICE_STEP * settings.sliceSteps();
-    log = new PendingLog<>(staging, Spaces.ofEpoch(epoch), Tables.Epoch.QUEUE, CODEC);
+    log = new PendingLog<>(staging, Spaces.ofEpoch(epoch), Tables.Epoch.QUEUE, Queued.CODEC);
+    far = new FarVisits(staging, epoch);
     var recovered = new ArrayList<PendingLog.Entry<Queued>>();
     log.recover(recovered::add);
     for (PendingLog.Entry<Queued> entry : recovered) {
+      if (!entry.item().position.isBefore(far.first())) { // A job had taken it.
+        log.release(entry);
+        far.add(entry.item().key, entry.item().position, entry.item().visit, true);
+        continue;
+      }
       OpenKey key = keys.open(entry.item().key);
       int index = indexOf(key, entry.item().position);
       if (index >= 0) {
@@ -104,15 +120,26 @@ final class RepairQueue {
   }
 
   void add(String key, Position position, Visit visit) {
-    add(keys.open(key), position, visit, false);
+    if (position.isBefore(far.first())) {
+      hold(keys.open(key), position, visit, false);
+    } else {
+      far.add(key, position, visit, false);
+    }
   }
 
   /** A visit that a job hands back is older than any that has been queued meanwhile. */
   void add(OpenKey key, Position position, Visit visit, boolean older) {
+    if (position.isBefore(far.first())) {
+      hold(key, position, visit, older);
+    } else {
+      far.add(key.name, position, visit, older);
+    }
+  }
+
+  private void hold(OpenKey key, Position position, Visit visit, boolean older) {
     int index = indexOf(key, position);
     var queued = index < 0 ? null : Objects.requireNonNull(key.queue).get(index);
-    Visit other = queued == null ? null : queued.item().visit;
-    Visit merged = other == null ? visit : older ? visit.plus(other) : other.plus(visit);
+    Visit merged = queued == null ? visit : queued.item().visit.plus(visit, older);
     // A loaded action saves a read only if the visit is made soon, and each collection copies it.
     file(
         key,
@@ -241,23 +268,86 @@ final class RepairQueue {
 
   /** The end if nothing is pending. */
   Position lowMark() {
-    return pending.nth(0);
+    return Position.min(pending.nth(0), far.first());
+  }
+
+  /** Whether some lie only in the store, so that any key may have one. */
+  boolean hasFarVisits() {
+    return !far.isEmpty();
+  }
+
+  /**
+   * Brings far visits into memory if there is room, and returns where the rest begin.
+   *
+   * @param onEmptied hears of the keys that have no visit in memory any more, and no job
+   */
+  Position refill(Consumer<OpenKey> onEmptied) {
+    for (OpenKey key : emptied) {
+      if (!key.busy && key.queue == null) {
+        onEmptied.accept(key);
+        keys.closeIfIdle(key);
+      }
+    }
+    emptied.clear();
+    // Visits that jobs have taken may lie beyond the far ones, and must not keep those waiting.
+    if (hasFarVisits() && (weight < mostHeld() / 4 || !pending.hasAnyBefore(far.first()))) {
+      for (Queued next : far.removeFirst(Quota.ofBytes(Math.clamp(mostHeld() / 4, 1, Quota.PAGE_BYTES)))) {
+        hold(keys.open(next.key), next.position, next.visit, false);
+      }
+    }
+    return far.first();
+  }
+
+  /** Moves the last visits that no job has to the store, all of a position together. */
+  private void storeFarEnd() {
+    long excess = weight - mostHeld();
+    if (excess <= 0) {
+      return;
+    }
+    Position lowMark = lowMark();
+    var last = new ArrayList<Queued>();
+    for (Queued queued : pending.descending()) {
+      excess -= queued.visit.weight();
+      boolean begun = !last.isEmpty() && last.getLast().position.equals(queued.position);
+      if (!begun && (excess <= 0 || !lowMark.isBefore(queued.position))) {
+        break;
+      }
+      last.add(queued);
+    }
+    last.forEach(this::store);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void store(Queued queued) {
+    OpenKey key = keys.open(queued.key);
+    if (key.queue == null || key.queue.getLast().item() != queued) {
+      return; // A job has it.
+    }
+    release(key.queue.removeLast());
+    far.add(key.name, queued.position, queued.visit, false);
+    if (key.queue.isEmpty()) {
+      key.queue = null;
+      review(key);
+      emptied.add(key);
+    }
   }
 
   /** A bound with about this many visits before it, and at least one; or the end. */
   Position nth(int count) {
-    Position bound = pending.nth(count);
-    return pending.size() == 0 || pending.hasAnyBefore(bound) ? bound : bound.successor();
+    Position bound = Position.min(pending.nth(count), far.first());
+    return bound.equals(Position.END) || pending.hasAnyBefore(bound) ? bound : bound.successor();
   }
 
   boolean holds(Position position) {
-    return !pending.at(position).isEmpty();
+    return !pending.at(position).isEmpty() || !far.at(position).isEmpty();
   }
 
   /** The latest offer among the visits to a position. */
   Visit.@Nullable Offer offer(Position position) {
     Visit.Offer latest = null;
-    for (Queued queued : pending.at(position)) {
+    List<Queued> visits = pending.at(position);
+    visits.addAll(far.at(position));
+    for (Queued queued : visits) {
       latest = queued.visit.offer() == null ? latest : queued.visit.offer();
     }
     return latest;
@@ -265,7 +355,7 @@ final class RepairQueue {
 
   /** Whether it has enough to keep the workers busy. */
   boolean isAmple() {
-    return pending.size() >= ample;
+    return pending.size() >= ample || hasFarVisits();
   }
 
   /**
@@ -274,13 +364,21 @@ final class RepairQueue {
    * @param paced running ahead is mostly wasted, so working it off would only fill it again
    */
   boolean isFull(boolean paced) {
-    long least = (long) ample * ORDINARY_VISIT_BYTES;
-    return weight
-        >= (paced ? MOST_BYTES : Math.clamp(memoryBudget.queuedVisits(), least, MOST_BYTES));
+    return weight >= (paced ? MOST_BYTES : budget());
+  }
+
+  private long budget() {
+    return Math.clamp(memoryBudget.queuedVisits(), (long) ample * ORDINARY_VISIT_BYTES, MOST_BYTES);
+  }
+
+  /** Working a full queue off may itself add to it without bound. */
+  private long mostHeld() {
+    return Math.min(2 * budget(), memoryBudget.mostQueuedVisits());
   }
 
   /** Call it before each seal. */
   void flush() {
+    storeFarEnd();
     log.flush();
     used.flush();
   }

@@ -36,6 +36,11 @@ public record Cursor(long term, @Nullable RowRef row, long cells, long lastClock
     return row == null ? cells : Terms.reads(cells) | Terms.sets(cells);
   }
 
+  /** About how much memory it takes. */
+  int weight() {
+    return row == null ? 48 : 112 + row.key().length();
+  }
+
   public Cursor endingBy(long clock) {
     return clock < lastClock ? new Cursor(term, row, cells, clock) : this;
   }

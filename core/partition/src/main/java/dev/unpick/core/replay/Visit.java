@@ -97,6 +97,11 @@ public record Visit(
     return new Visit(true, false, List.of(), null, List.of(), null, granted);
   }
 
+  /** The two as one. The other was queued later, unless it is said to be older. */
+  public Visit plus(Visit other, boolean older) {
+    return older ? other.plus(this) : plus(other);
+  }
+
   public Visit plus(Visit later) {
     var all = new ArrayList<>(cursors);
     later.cursors.forEach(cursor -> addTo(all, cursor));
@@ -146,7 +151,11 @@ public record Visit(
 
   /** About how much memory it takes. */
   public int weight() {
-    return 256
+    int weight = 256;
+    for (int index = 0; index < cursors.size(); index++) {
+      weight += cursors.get(index).weight();
+    }
+    return weight
         + (recorded == null ? 0 : QuotaMeter.ORDINARY)
         + (offer == null || offer.input == null ? 0 : offer.input.length());
   }
