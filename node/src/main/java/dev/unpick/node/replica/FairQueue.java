@@ -87,6 +87,7 @@ final class FairQueue {
   private final FloodControl floods;
   private final WaitingRoom.Line room;
   private final WaitingRoom.Line reserve;
+  private final LargeCommands unanswered;
   private final Flow orders = new Flow(Request.NOBODY, 0);
   private final Map<String, Flow> flows = new HashMap<>();
   private final Deque<Flow> turns = new ArrayDeque<>();
@@ -98,6 +99,7 @@ final class FairQueue {
     this.floods = floods;
     room = shared.new Line();
     reserve = shared.new Line();
+    unanswered = new LargeCommands(shared);
   }
 
   int size() {
@@ -228,9 +230,7 @@ final class FairQueue {
   }
 
   private boolean add(Flow flow, Part part, List<Taken> refused) {
-    part.inReserve = commands >= MAX_COMMANDS || !room.admit(part.bytes);
-    boolean light = flow.bytes + part.bytes <= LIGHT_BYTES;
-    if (part.inReserve && !(light && commands < 2 * MAX_COMMANDS && reserve.admit(part.bytes))) {
+    if (!admit(flow, part)) {
       for (int index = 0; index < part.size; index++) {
         refused.add(new Taken(part.request, part.slot(index), FULL));
       }
@@ -240,6 +240,15 @@ final class FairQueue {
     flow.bytes += part.bytes;
     commands += part.size;
     return true;
+  }
+
+  private boolean admit(Flow flow, Part part) {
+    if (!flow.equals(orders) && !unanswered.admits(flow.principal, part.size, part.bytes)) {
+      return false;
+    }
+    part.inReserve = commands >= MAX_COMMANDS || !room.admit(part.bytes);
+    boolean light = flow.bytes + part.bytes <= LIGHT_BYTES;
+    return !part.inReserve || (light && commands < 2 * MAX_COMMANDS && reserve.admit(part.bytes));
   }
 
   private long nanosUntilOverdue(Flow flow, long now) {
@@ -263,6 +272,7 @@ final class FairQueue {
     if (part.next == part.size) {
       flow.parts.removeFirst();
       flow.bytes -= part.bytes;
+      unanswered.hold(flow.principal, part.size, part.bytes, part.request.result);
       (part.inReserve ? reserve : room).release(part.bytes);
     }
     return new Taken(part.request, slot, refusal);

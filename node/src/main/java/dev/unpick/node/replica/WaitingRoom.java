@@ -20,23 +20,32 @@ final class WaitingRoom {
     this.capacity = capacity;
   }
 
-  /** One queue's part, which that queue's lock guards. */
+  /** One queue's part. One thread at a time adds to it, and any may release. */
   final class Line {
-    private long own;
+    private final AtomicLong own = new AtomicLong();
+
+    boolean isFull() {
+      long bytes = own.get();
+      return bytes >= MOST_LINE_BYTES || (bytes >= LEAST_LINE_BYTES && used.get() >= capacity);
+    }
 
     /** Counts an item, if there is room. */
     boolean admit(long bytes) {
-      if (own >= MOST_LINE_BYTES || (own >= LEAST_LINE_BYTES && used.get() >= capacity)) {
+      if (isFull()) {
         return false;
       }
-      own += bytes;
-      used.addAndGet(bytes);
+      add(bytes);
       return true;
     }
 
+    /** Counts an item that is in memory already. */
+    void add(long bytes) {
+      own.addAndGet(bytes);
+      used.addAndGet(bytes);
+    }
+
     void release(long bytes) {
-      own -= bytes;
-      used.addAndGet(-bytes);
+      add(-bytes);
     }
   }
 }

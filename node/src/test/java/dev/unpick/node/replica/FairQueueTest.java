@@ -9,6 +9,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.transport.ReplySink;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,25 @@ final class FairQueueTest {
     inbox.close();
     assertThat(begun.join().subList(1, 3))
         .allMatch(it -> ((Reply.Refused) it).problem() == Problem.OVERLOADED);
+  }
+
+  @Test
+  void largeCommandsKeepTheirRoomUntilTheyAreAnswered_andOtherPrincipalsPass() {
+    var tight = new FairQueue(new WaitingRoom(1 << 20), node.control);
+    var large = new Command.Invoke(Caller.of("c"), "", "put", "x".repeat(200_000), List.of());
+    var inMachine = new ArrayList<Request>();
+    for (int sent = 0; sent < 100; sent++) {
+      if (tight.add(new Request(List.of(large), ReplySink.NONE, node.now), node.now).isEmpty()) {
+        inMachine.add(Objects.requireNonNull(tight.poll(node.now)).request());
+      }
+    }
+
+    assertThat(inMachine).hasSizeBetween(5, 6);
+    assertThat(tight.add(new Request(commands("d"), ReplySink.NONE, node.now), node.now)).isEmpty();
+    var other = new Command.Invoke(Caller.of("e"), "", "put", "x".repeat(9000), List.of());
+    assertThat(tight.add(new Request(List.of(other), ReplySink.NONE, node.now), node.now)).isEmpty();
+    inMachine.forEach(request -> request.refuseRest(Problem.UNAVAILABLE, "No answer came"));
+    assertThat(tight.add(new Request(List.of(large), ReplySink.NONE, node.now), node.now)).isEmpty();
   }
 
   private List<FairQueue.Taken> add(String initials) {

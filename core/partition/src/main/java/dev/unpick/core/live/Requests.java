@@ -57,6 +57,12 @@ public final class Requests {
    */
   private final QuotaMeter growth = new QuotaMeter();
 
+  /**
+   * Half of what was sent in and has been recorded since then. The host feeds far less for each
+   * drain, but writes that have waited for a look-up or for a new leader's start run all at once.
+   */
+  private final QuotaMeter inputs = new QuotaMeter();
+
   private final class Pending {
     final Consumer<Reply> client;
     final long arrivedAt;
@@ -141,7 +147,9 @@ public final class Requests {
    */
   private void attempt(Pending request, long now) {
     Reply reply =
-        growth.isFull() ? NO_ROOM : firstAnswer(request.origin, request.arrival, request.task, now);
+        growth.isFull() || inputs.isFull()
+            ? NO_ROOM
+            : firstAnswer(request.origin, request.arrival, request.task, now);
     if (reply == null
         && (isBlocked.test(request.origin.principal())
             || request.origin.via().stream().anyMatch(isBlocked))) {
@@ -197,7 +205,8 @@ public final class Requests {
     growth.endIf(parts.settings().overtime().getAsBoolean());
     recorded += staging.recordedBytes();
     rewritten += staging.rewrittenBytes();
-    // An input is in the record twice if it is also written, and the host has bounded the inputs.
+    inputs.add(Math.min(recorded, request.task.input().length()) / 2);
+    // An input is in the record twice if it is also written.
     growth.add(Math.max(rewritten, recorded - 2L * request.task.input().length()));
     return outcome;
   }
@@ -259,6 +268,7 @@ public final class Requests {
 
   public void drained() {
     growth.drained();
+    inputs.drained();
   }
 
   /** Gives up on requests whose look-ups have had no answer. */
