@@ -71,7 +71,8 @@ final class FarReadersTest {
     unpick.as("ann").insert(row, KEY, Map.of("cents", 5));
     unpick.as("bot").set(cents, KEY, 9L);
     unpick.settleAfterEachWrite(false);
-    var pages = IntStream.range(0, LINES / width).mapToObj(n -> new Page(KEY, n * width, width)).toList();
+    var pages =
+        IntStream.range(0, LINES / width).mapToObj(n -> new Page(KEY, n * width, width)).toList();
     pages.forEach(page -> unpick.as("ann").call(write, page));
     (backwards ? pages.reversed() : pages).forEach(page -> unpick.as("ann").call(add, page));
     unpick
@@ -99,7 +100,9 @@ final class FarReadersTest {
     unpick.finish(repair);
 
     assertThat(pages)
-        .allMatch(page -> Long.valueOf(5L * width).equals(unpick.get(cents, KEY + "/total" + page.first())));
+        .allMatch(
+            page ->
+                Long.valueOf(5L * width).equals(unpick.get(cents, KEY + "/total" + page.first())));
     assertThat(mostLoggedBytes()).isBetween(1L, (long) LINES * KEY.length() / 4);
   }
 

@@ -58,7 +58,8 @@ final class WaitingInputsTest {
     var replies = new ArrayList<Reply>();
     for (int number = 0; number < WRITES; number++) {
       String input = Json.write(new Note("k" + number, "x".repeat(200_000)));
-      billing.submit(new Command.Invoke(Caller.of("ann"), "", "write", input, List.of()), replies::add);
+      billing.submit(
+          new Command.Invoke(Caller.of("ann"), "", "write", input, List.of()), replies::add);
     }
     unpick.cluster().timeline().runFor(Duration.ofMillis(50));
     answers.release();
@@ -67,7 +68,8 @@ final class WaitingInputsTest {
     assertThat(replies)
         .hasSize(WRITES)
         .anyMatch(reply -> reply instanceof Reply.Done)
-        .allMatch(reply -> !(reply instanceof Reply.Refused it) || it.problem() == Problem.OVERLOADED);
+        .allMatch(
+            reply -> !(reply instanceof Reply.Refused it) || it.problem() == Problem.OVERLOADED);
     assertThat(billing.log().stream().mapToInt(batch -> batch.records().size()).max().orElseThrow())
         .isLessThan(WRITES / 2);
   }

@@ -128,9 +128,11 @@ final class FairQueueTest {
     assertThat(inMachine).hasSizeBetween(5, 6);
     assertThat(tight.add(new Request(commands("d"), ReplySink.NONE, node.now), node.now)).isEmpty();
     var other = new Command.Invoke(Caller.of("e"), "", "put", "x".repeat(9000), List.of());
-    assertThat(tight.add(new Request(List.of(other), ReplySink.NONE, node.now), node.now)).isEmpty();
+    assertThat(tight.add(new Request(List.of(other), ReplySink.NONE, node.now), node.now))
+        .isEmpty();
     inMachine.forEach(request -> request.refuseRest(Problem.UNAVAILABLE, "No answer came"));
-    assertThat(tight.add(new Request(List.of(large), ReplySink.NONE, node.now), node.now)).isEmpty();
+    assertThat(tight.add(new Request(List.of(large), ReplySink.NONE, node.now), node.now))
+        .isEmpty();
   }
 
   private List<FairQueue.Taken> add(String initials) {

@@ -291,7 +291,8 @@ final class RepairQueue {
     emptied.clear();
     // Visits that jobs have taken may lie beyond the far ones, and must not keep those waiting.
     if (hasFarVisits() && (weight < mostHeld() / 4 || !pending.hasAnyBefore(far.first()))) {
-      for (Queued next : far.removeFirst(Quota.ofBytes(Math.clamp(mostHeld() / 4, 1, Quota.PAGE_BYTES)))) {
+      for (Queued next :
+          far.removeFirst(Quota.ofBytes(Math.clamp(mostHeld() / 4, 1, Quota.PAGE_BYTES)))) {
         hold(keys.open(next.key), next.position, next.visit, false);
       }
     }
