@@ -147,9 +147,7 @@ public final class Requests {
    */
   private void attempt(Pending request, long now) {
     Reply reply =
-        growth.isFull() || inputs.isFull()
-            ? NO_ROOM
-            : firstAnswer(request.origin, request.arrival, request.task, now);
+        growth.isFull() ? NO_ROOM : firstAnswer(request.origin, request.arrival, request.task, now);
     if (reply == null
         && (isBlocked.test(request.origin.principal())
             || request.origin.via().stream().anyMatch(isBlocked))) {
@@ -206,6 +204,7 @@ public final class Requests {
     recorded += staging.recordedBytes();
     rewritten += staging.rewrittenBytes();
     inputs.add(Math.min(recorded, request.task.input().length()) / 2);
+    growth.endIf(inputs.isFull());
     // An input is in the record twice if it is also written.
     growth.add(Math.max(rewritten, recorded - 2L * request.task.input().length()));
     return outcome;
