@@ -65,3 +65,5 @@ The design that was kept still gave wrong answers ([N4010](bugs/N4010-rejected-o
 
 What it costs: a request that reads a wrong field, and that the right value rejects too, now waits for the switch before it hears so. So does one that fails a guard on both the live and the drafted balance.
 `arena` was not measured again.
+
+Whether a row exists is [tried both ways too](bugs/a-scan-waits-for-its-parcel.md), and a field that is empty with and without its row does not count as wrong.

@@ -35,6 +35,9 @@ final class RetrialTest {
   private static final Field<Long> RANK = PLAYER.integer("rank");
   private static final Field<Long> COINS = PLAYER.counter("coins");
   private static final Table ITEM = Table.scannable("shop", "item");
+  private static final Field<Long> CHARGE = ITEM.integer("charge");
+  private static final Endpoint<Purchase> USE =
+      new Endpoint<>("shop", "use", Purchase.class, "player");
   private static final Endpoint<Purchase> BUY =
       new Endpoint<>("shop", "buy", Purchase.class, "player");
   private static final Endpoint<Purchase> BEG =
@@ -57,6 +60,7 @@ final class RetrialTest {
         Service.named("shop")
             .tables(PLAYER, ITEM)
             .handler(Handler.of(BUY, 1, RetrialTest::buy))
+            .handler(Handler.of(USE, 1, RetrialTest::use))
             .handler(Handler.of(BEG, 1, RetrialTest::beg))
             .handler(Handler.of(PAY, 1, (it, in) -> it.row(PLAYER, in.player).add(COINS, -in.cost)))
             .build(),
@@ -82,6 +86,12 @@ final class RetrialTest {
     }
     item.insert();
     player.add(COINS, -in.cost);
+  }
+
+  private static void use(Context context, Purchase in) {
+    if (context.row(ITEM, in.player + "/" + in.item).find(CHARGE).isEmpty()) {
+      throw new Rejection("You have none that is charged");
+    }
   }
 
   private static void beg(Context context, Purchase in) {
@@ -193,6 +203,39 @@ final class RetrialTest {
 
     finish();
     assertAnswer(Problem.REJECTED, purchase("cape", 0, 6));
+  }
+
+  @Test
+  void aRequestThatFailsWhetherOrNotAWrongRowExistsIsRejectedAtOnce() {
+    bot.delete(ITEM, "p/hat");
+    bot.insert(ITEM, "p/axe", Map.of());
+    draftWithoutPublishing();
+
+    assertRefused(Problem.REJECTED, () -> ann.call(USE, purchase("hat", 0, 0)));
+    assertRefused(Problem.REJECTED, () -> ann.call(USE, purchase("axe", 0, 0)));
+  }
+
+  @Test
+  void butNotIfTheRowComesBackWithWhatItNeeds() {
+    ann.set(CHARGE, "p/hat", 1L);
+    bot.delete(ITEM, "p/hat");
+    draftWithoutPublishing();
+
+    assertRefused(Problem.UNDER_REPAIR, () -> ann.call(USE, purchase("hat", 0, 0)));
+
+    finish();
+    ann.call(USE, purchase("hat", 0, 0));
+  }
+
+  @Test
+  void norIfItFailsOnlyOnOneAnswerAboutTheRow() {
+    bot.insert(PLAYER, "q", Map.of());
+    draftWithoutPublishing();
+
+    assertRefused(Problem.UNDER_REPAIR, () -> ann.insert(PLAYER, "q", Map.of()));
+
+    finish();
+    ann.insert(PLAYER, "q", Map.of());
   }
 
   @Test

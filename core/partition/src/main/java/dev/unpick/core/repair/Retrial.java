@@ -4,6 +4,7 @@ import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.KeyDraft;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -12,6 +13,7 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,21 +22,27 @@ import org.jspecify.annotations.Nullable;
  * draft is not: until a cell has switched, a message from any partition can change it again. So the
  * rejection stands only if the handler says no whatever the wrong cells hold.
  *
- * <p>That can be shown for guards, by trying both answers of each. Any other read of a wrong cell
- * has too many answers.
+ * <p>That can be shown for guards and for whether a row exists, by trying both answers of each. Any
+ * other read of a wrong cell has too many answers.
  */
 final class Retrial implements Source {
   /** The partition's thread runs a handler no more often for one request. */
   private static final int MAX_RUNS = 8;
 
+  /** Nor does it build a draft from more bytes. */
+  private static final int MAX_DRAFT_BYTES = 64 << 10;
+
   private final Parts parts;
   private final OpenKeys keys;
   private final Reads first;
 
-  /** The answers to this run's guards on wrong counters, in the order in which it asks. */
+  /** The answers to this run's questions about wrong cells, in the order in which it asks. */
   private final List<Boolean> answers = new ArrayList<>();
 
   private int asked;
+
+  /** That of the request's key. Null until it is needed. */
+  private @Nullable KeyDraft draft;
 
   private Retrial(Parts parts, OpenKeys keys, Reads first) {
     this.parts = parts;
@@ -58,7 +66,7 @@ final class Retrial implements Source {
     }
   }
 
-  /** Turns the last guard that has held into one that fails. Returns false if none has held. */
+  /** Turns the last yes into a no. Returns false if there was none. */
   private boolean takeNextBranch() {
     int last = answers.lastIndexOf(true);
     if (last < 0) {
@@ -77,17 +85,41 @@ final class Retrial implements Source {
 
   @Override
   public Value cell(RowRef row, int cell) {
-    if (isWrong(row, cell)) {
+    Value live = parts.rows().get(row).get(cell);
+    if (!isWrong(row, cell)) {
+      return live;
+    }
+    if (cell == 0) {
+      return nextAnswer() ? Value.Flag.TRUE : Value.Missing.ABSENT;
+    }
+    if (!isOnlyRewritten(row, cell, live)) {
       throw new Suspended();
     }
-    return parts.rows().get(row).get(cell);
+    return live;
+  }
+
+  /**
+   * A drafted insert or delete marks every field of its row, even one that is empty with and
+   * without it. Nothing has shown that field to be wrong.
+   */
+  private boolean isOnlyRewritten(RowRef row, int cell, Value live) {
+    OpenKey key = Objects.requireNonNull(keys.mark(row)).key();
+    if (draft == null && keys.isIdle(key)) {
+      List<byte[]> segments = key.allSegments();
+      if (segments.stream().mapToLong(it -> it.length).sum() <= MAX_DRAFT_BYTES) {
+        draft =
+            new KeyDraft(key.name, segments, keys.store(), OpenKeys.pageSteps(parts.settings()));
+      }
+    }
+    return draft != null && draft.endsWith(row, cell, live);
   }
 
   @Override
   public boolean atLeast(RowRef row, int cell, long floor) {
-    if (!isWrong(row, cell)) {
-      return cell(row, cell).count() >= floor;
-    }
+    return isWrong(row, cell) ? nextAnswer() : cell(row, cell).count() >= floor;
+  }
+
+  private boolean nextAnswer() {
     if (asked == answers.size()) {
       answers.add(true);
     }

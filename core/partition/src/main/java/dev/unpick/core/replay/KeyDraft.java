@@ -8,6 +8,7 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.RevisionRef;
@@ -188,6 +189,13 @@ public final class KeyDraft {
   @Nullable Chain changed(RowRef row, int cell) {
     DraftRow known = find(row);
     return known == null || !Cells.has(known.changed, cell) ? null : known.find(cell);
+  }
+
+  /** Whether its last step gives a cell that value. False for a counter or a large value. */
+  public boolean endsWith(RowRef row, int cell, Value value) {
+    Chain chain = changed(row, cell);
+    Step last = chain == null ? null : chain.before(Position.END);
+    return last != null && last.kind() == Step.Kind.VALUE && last.value().equals(value);
   }
 
   /** The real rows that it has changed, but for those that are only in the spill. */
