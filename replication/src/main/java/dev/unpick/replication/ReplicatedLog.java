@@ -73,6 +73,9 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Saves a snapshot through the listener, and drops the log up to the snapshot before it. */
   CompletableFuture<Boolean> snapshot();
 
+  /** The same, even with no new entry, so that the files which only the last one holds can go. */
+  CompletableFuture<Boolean> renewSnapshot();
+
   /** Has later entries go to new files, so that snapshots can drop all that came before. */
   void endFiles();
 

@@ -39,6 +39,33 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void aSnapshotIsRenewedWithNoNewEntry_andServesARestartAndAPeer() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      String lagging = group.followers().getFirst();
+      group.kill(lagging);
+      for (String entry : List.of("1", "2", "3")) {
+        group.write(entry);
+        assertThat(group.leader().log.snapshot().join()).isTrue();
+      }
+      String leader = group.leader().log.status().node();
+      Path snapshots = group.folder(leader).resolve("snapshots");
+
+      for (int times = 0; times < 3; times++) {
+        Path old = find(snapshots, "entry-0");
+        assertThat(group.leader().log.renewSnapshot().join()).isTrue();
+        assertThat(old).doesNotExist();
+        assertThat(snapshots.toFile().list()).hasSize(1);
+      }
+
+      group.start(lagging);
+      group.awaitEverywhere("1", "2", "3");
+      group.kill(leader);
+      group.start(leader);
+      group.awaitEverywhere("1", "2", "3");
+    }
+  }
+
+  @Test
   void onceItsFilesHaveEndedSnapshotsDropEveryEarlierEntry() throws IOException {
     try (var group = new TestGroup(root, "a").startAll()) {
       group.write("secret");

@@ -26,8 +26,7 @@ final class CheckpointFiles {
       Path checkpoint, List<Checkpoint.File> files, Path history, Path rocks, boolean readOnly) {
     for (Checkpoint.File file : files) {
       Path source = checkpoint.resolve(file.name());
-      String name = workingName(file);
-      Path target = (name.equals(file.name()) ? history : rocks).resolve(name);
+      Path target = workingPath(file, history, rocks);
       file.checkSize(checkpoint);
       if (!isImmutable(file)) {
         file.verify(checkpoint);
@@ -64,6 +63,19 @@ final class CheckpointFiles {
     Folders.delete(rocksCheckpoint);
     remember(files);
     return files;
+  }
+
+  /** Of a checkpoint's files, the bytes of those that the working folders no longer have. */
+  static long replacedBytes(List<Checkpoint.File> files, Path history, Path rocks) {
+    return files.stream()
+        .filter(file -> isImmutable(file) && !Files.exists(workingPath(file, history, rocks)))
+        .mapToLong(Checkpoint.File::bytes)
+        .sum();
+  }
+
+  private static Path workingPath(Checkpoint.File file, Path history, Path rocks) {
+    String name = workingName(file);
+    return (name.equals(file.name()) ? history : rocks).resolve(name);
   }
 
   private static Checkpoint.File describe(Path path, Checkpoint.@Nullable File earlier) {

@@ -52,6 +52,11 @@ final class FetchRoom {
     this.patience = patience;
   }
 
+  /** Whether any replica waits for room. */
+  boolean isWanted() {
+    return complaints.keySet().stream().anyMatch(group -> problemOf(group) != null);
+  }
+
   /** Null unless its replica waits for room. */
   @Nullable String problemOf(int group) {
     Complaint last = complaints.get(group);

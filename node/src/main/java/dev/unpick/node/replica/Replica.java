@@ -107,6 +107,12 @@ final class Replica implements LocalReplica, Whereabouts {
     return current == null ? List.of() : current.historyFiles();
   }
 
+  /** What {@link ReplicatedLog#renewSnapshot} would free. */
+  long replacedBytes() {
+    RunningReplica current = running;
+    return current == null || stall.problem() != null ? 0 : current.replacedBytes();
+  }
+
   LogGrowth.Outlook logOutlook() {
     RunningReplica current = running;
     return current == null ? LogGrowth.Outlook.NONE : current.growth().outlook(System.nanoTime());

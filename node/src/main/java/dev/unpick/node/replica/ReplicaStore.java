@@ -36,6 +36,7 @@ final class ReplicaStore implements AutoCloseable {
   private final NodeMemory memory;
   private StoreOptions options;
   private volatile @Nullable DiskStore store;
+  private volatile @Nullable Checkpoint snapshot;
   private boolean loaded;
 
   ReplicaStore(Path folder, NodeMemory memory) {
@@ -77,7 +78,19 @@ final class ReplicaStore implements AutoCloseable {
   CompletableFuture<Map<String, String>> save(long logIndex, Path directory) {
     return get()
         .checkpoint(logIndex)
-        .thenApply(checkpoint -> checksums(checkpoint.linkInto(directory)));
+        .thenApply(
+            checkpoint -> {
+              Checkpoint linked = checkpoint.linkInto(directory);
+              snapshot = linked;
+              return checksums(linked);
+            });
+  }
+
+  /** What a new snapshot would free of the last one's files. Any thread may ask. */
+  long replacedBytes() {
+    DiskStore open = store;
+    Checkpoint last = snapshot;
+    return open == null || last == null ? 0 : open.replacedBytes(last);
   }
 
   /** Any thread may ask. */
@@ -130,6 +143,7 @@ final class ReplicaStore implements AutoCloseable {
     close();
     DiskStore.install(checkpoint, folder);
     store = DiskStore.open(folder, options);
+    snapshot = checkpoint;
     loaded = true;
   }
 

@@ -38,6 +38,7 @@ final class Upkeep {
   private final Supplier<Locator> locator;
   private final Runnable startReplicas;
 
+  private final SnapshotRenewals renewals = new SnapshotRenewals();
   private boolean hadReplicas = true;
 
   Upkeep(
@@ -98,6 +99,7 @@ final class Upkeep {
   private void keepUp() {
     services.diskSpace().measure();
     movedFolders.keepUp(disk());
+    renewals.keepUp(disk(), services.fetchRoom().isWanted(), replicas.values());
     services.load().measure();
     noteFoundings();
 

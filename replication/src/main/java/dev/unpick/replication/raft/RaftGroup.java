@@ -313,8 +313,17 @@ final class RaftGroup implements ReplicatedLog {
 
   @Override
   public CompletableFuture<Boolean> snapshot() {
+    return save(false);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> renewSnapshot() {
+    return save(true);
+  }
+
+  private CompletableFuture<Boolean> save(boolean renews) {
     CompletableFuture<Boolean> saved = promises.make(it -> it.complete(false));
-    lock.step(() -> snapshotter.save(saved));
+    lock.step(() -> snapshotter.save(saved, renews));
     return saved;
   }
 

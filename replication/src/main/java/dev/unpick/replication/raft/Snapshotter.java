@@ -75,12 +75,13 @@ final class Snapshotter {
   }
 
   /** Saves what has committed so far. A failure stops nothing, since the log has it all. */
-  void save(CompletableFuture<Boolean> result) {
+  void save(CompletableFuture<Boolean> result, boolean renews) {
     applier.call(
         () -> {
           Position last = applier.applied();
           Members members = applier.members();
-          if (last.index() <= snapshots.covered().index()) {
+          Position covered = snapshots.covered();
+          if (last.index() <= covered.index() && !(renews && last.equals(covered))) {
             result.complete(true);
             return;
           }
@@ -190,18 +191,26 @@ final class Snapshotter {
 
   private boolean seal(Path draft, @Nullable Seal seal, @Nullable Throwable error) {
     try {
+      boolean isRenewal;
       try {
         if (seal == null) {
           return complain(requireNonNull(error));
         }
         long previous = snapshots.covered().index();
-        snapshots.commit(draft, seal);
-        lock.step(() -> dropLog(seal, previous));
+        isRenewal = seal.last().index() == previous;
+        if (isRenewal) {
+          snapshots.replace(draft, seal);
+        } else {
+          snapshots.commit(draft, seal);
+          lock.step(() -> dropLog(seal, previous));
+        }
       } finally {
         Snapshots.delete(draft);
       }
       snapshots.deleteUnused();
-      fetch.dropStagedUnlessRunning();
+      if (!isRenewal) {
+        fetch.dropStagedUnlessRunning();
+      }
       return true;
     } catch (IOException e) {
       return complain(e);
@@ -225,7 +234,7 @@ final class Snapshotter {
   private void saveForPeer() {
     if (savedForPeer.isDone()) {
       savedForPeer = new CompletableFuture<>();
-      save(savedForPeer);
+      save(savedForPeer, false);
     }
   }
 

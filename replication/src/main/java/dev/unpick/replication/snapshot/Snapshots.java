@@ -81,7 +81,11 @@ public final class Snapshots {
     Snapshot current = latest;
     for (Path child : children(root)) {
       if (current == null || !child.equals(current.folder)) {
-        delete(child);
+        if (child.getFileName().toString().startsWith(PREFIX)) {
+          discard(child);
+        } else {
+          delete(child);
+        }
       }
     }
   }
@@ -114,14 +118,42 @@ public final class Snapshots {
   /** Makes a draft of durable files the latest snapshot, unless there is a newer one by now. */
   public synchronized void commit(Path draft, Seal seal) throws IOException {
     if (seal.last().index() > covered().index()) {
-      Durable.sync(Files.write(draft.resolve(Seal.FILE), seal.encode()));
-      Durable.sync(draft);
-      Path folder = root.resolve(PREFIX + seal.last().index());
-      // One whose name could not be synced.
-      delete(folder);
-      Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+      adopt(seal(draft, seal, PREFIX + seal.last().index()));
+    }
+  }
+
+  /**
+   * Puts a draft in the place of the latest snapshot, if that ends at the same entry and nobody has
+   * borrowed it. For a moment both are whole, under names that differ by a leading zero.
+   */
+  public synchronized void replace(Path draft, Seal seal) throws IOException {
+    Snapshot old = latest;
+    if (old != null && old.seal.last().equals(seal.last()) && old.borrowers.get() == 0) {
+      String plain = PREFIX + seal.last().index();
+      adopt(seal(draft, seal, old.folder.endsWith(plain) ? PREFIX + "0" + seal.last().index() : plain));
+      discard(old.folder);
+    }
+  }
+
+  private Snapshot seal(Path draft, Seal seal, String name) throws IOException {
+    Durable.sync(Files.write(draft.resolve(Seal.FILE), seal.encode()));
+    Durable.sync(draft);
+    Path folder = root.resolve(name);
+    // One whose name could not be synced.
+    discard(folder);
+    Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+    Durable.sync(root);
+    return new Snapshot(folder, seal);
+  }
+
+  /** Half deleted, a folder with the latest index could be taken for the latest after a crash. */
+  private void discard(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      Path aside = root.resolve("draft-" + drafts.incrementAndGet());
+      delete(aside);
+      Files.move(folder, aside, StandardCopyOption.ATOMIC_MOVE);
       Durable.sync(root);
-      adopt(new Snapshot(folder, seal));
+      delete(aside);
     }
   }
 
