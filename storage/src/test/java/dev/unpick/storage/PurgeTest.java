@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.store.Batch;
+import dev.unpick.testsupport.Await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,6 +72,22 @@ class PurgeTest {
               it ->
                   new String(it.value(), ISO_8859_1)
                       .equals(expected.get(new String(it.key(), ISO_8859_1))));
+    }
+  }
+
+  @Test
+  void aCheckpointKeepsWhatIsRewritten_untilTheNext() {
+    try (var store = DiskStore.open(folder, RandomWork.SMALL)) {
+      put(store, "a", "first");
+      store.checkpoint(1).join();
+      put(store, "a", "second");
+      Checkpoint before = store.checkpoint(2).join();
+      assertThat(store.replacedBytes(before)).isZero();
+
+      store.purge().join();
+
+      Await.until("the old tables are gone", () -> store.replacedBytes(before) > 0);
+      assertThat(store.replacedBytes(store.checkpoint(2).join())).isZero();
     }
   }
 

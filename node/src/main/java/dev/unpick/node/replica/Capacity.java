@@ -41,10 +41,9 @@ final class Capacity {
    * Once a second.
    *
    * @param granted the thirds that its machine's host leaves it
-   * @param isShort whether its machine wants more time than it gets
    */
-  void judge(Sign sign, int granted, boolean isShort) {
-    int bearable = isShort ? Math.min(thirds, granted) : thirds;
+  void judge(Sign sign, int granted) {
+    int bearable = Math.min(thirds, granted);
     reliefRounds = Math.max(0, reliefRounds - 1);
     // It takes two rounds, since the news that its fellows are as slow may be on its way.
     if (sign == Sign.SICK && last == Sign.SICK) {

@@ -48,14 +48,11 @@ final class Paces {
 
   /**
    * A machine's speed beside its quickest fellow's, in hundredths, up to which it leads none, one
-   * and two thirds of its share. A quarter of a machine goes on what it does as a follower.
+   * and two thirds of its share.
    */
-  private static final int[] SPEED_STEPS = {40, 60, 75};
+  private static final int[] SPEED_STEPS = {25, 55, 65};
 
-  /** While a fellow is down, the others have more need of a slow machine. */
-  private static final int[] SPEED_STEPS_IN_NEED = {25, 60, 75};
-
-  /** A write time of 0 is unknown, and so is a granted share of 0. */
+  /** A write time of 0 is unknown. */
   private record Pace(
       boolean quick,
       boolean warm,
@@ -118,10 +115,8 @@ final class Paces {
     long own = writeNanos;
     Predicate<Pace> isQuicker = it -> it.writeNanos > 0 && it.writeNanos * SLOW_DISK_TIMES <= own;
     boolean hasSlowDisk = hasSlowLog || (own >= SLOW_WRITE_NANOS && areMost(isQuicker));
-    // What the host takes says better than the pauses that it causes how much is left.
-    boolean isPausedByHost = paused != Sign.WELL && steal.explainsPauses();
-    Sign sign =
-        hasSlowDisk ? Sign.SICK : !isPausedByHost && areMost(Pace::quick) ? paused : Sign.WELL;
+    boolean pausesAlone = !steal.explains(paused) && areMost(Pace::quick);
+    Sign sign = hasSlowDisk ? Sign.SICK : pausesAlone ? paused : Sign.WELL;
     if (sign == Sign.SICK && !hasSlowDisk && lacksFellows) {
       sign = Sign.SLOW; // It may only have taken over too many.
     }
@@ -129,9 +124,9 @@ final class Paces {
         && fellows.values().stream().noneMatch(it -> it.standing.thirds() == Capacity.FULL)) {
       capacity.holdOn();
     }
-    int granted = grantedThirds(lacksFellows ? SPEED_STEPS_IN_NEED : SPEED_STEPS);
+    int granted = grantedThirds(steal.grantedPercent(lacksFellows));
     int before = capacity.thirds();
-    capacity.judge(sign, granted, steal.isShort() || isPausedByHost);
+    capacity.judge(sign, granted);
     if (capacity.thirds() != before) {
       LOG.info(
           "This node can carry {} thirds of its share of leaders. Pauses: {}. Its disk is {}, and"
@@ -139,7 +134,7 @@ final class Paces {
           capacity.thirds(),
           Enums.word(paused),
           hasSlowDisk ? "slow" : "quick enough",
-          steal.grantedPercent());
+          steal.grantedPercent(lacksFellows));
     }
     if (capacity.thirds() > 0) {
       problem = null;
@@ -150,11 +145,10 @@ final class Paces {
     }
   }
 
-  private int grantedThirds(int[] steps) {
-    int own = steal.grantedPercent();
+  private int grantedThirds(int own) {
     int best = fellows.values().stream().mapToInt(Pace::grantedPercent).max().orElse(0);
     int thirds = Capacity.FULL;
-    while (own > 0 && thirds > 0 && 100 * own <= steps[thirds - 1] * best) {
+    while (thirds > 0 && 100 * own <= SPEED_STEPS[thirds - 1] * best) {
       thirds--;
     }
     return thirds;
@@ -178,7 +172,7 @@ final class Paces {
         .flag(pauses.isQuick())
         .flag(isWarm())
         .number(lastWriteNanos)
-        .number(steal.grantedPercent())
+        .number(steal.grantedPercent(true))
         .number(startedMillis())
         .number(own.leaders())
         .number(own.due())

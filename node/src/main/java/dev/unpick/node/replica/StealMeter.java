@@ -8,9 +8,9 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 
 /**
- * Measures what a virtual machine's host withholds of the CPU time that it wants. That may come in
- * slices too short for the {@link PauseMeter}. The share does not fall when the node has less to
- * do, so it does not take back leaders that it cannot carry. Only Linux tells.
+ * Measures what a virtual machine's host withholds of the CPU time that it wants. While the machine
+ * has any time to spare, that is mostly the delay of its wake-ups, which comes and goes and says
+ * nothing of what it can do. Only Linux tells. See journal/leaders-settle.md.
  */
 final class StealMeter {
   private static final Path COUNTERS = Path.of("/proc/stat");
@@ -18,21 +18,22 @@ final class StealMeter {
   private static final int IO_WAIT = 4;
   private static final int STEAL = 7;
 
-  private static final double SMOOTHING = 5;
+  private static final double IDLE_SMOOTHING = 3;
+  private static final double STEAL_SMOOTHING = 6;
 
-  /** What an idle machine loses is the delay of its wake-ups, and says nothing of its capacity. */
-  private static final double LEAST_WANTED = 0.1;
+  /** A machine that is idle for more of its time is not short of any, whatever it loses. */
+  private static final double SHORT_UP_TO = 0.05;
 
-  /** A machine that wants less of its time than this is not short of any, whatever it loses. */
-  private static final double SHORT_FROM = 0.75;
+  /** With a fellow down, one that was idle for a ninth of its time has left writes unserved. */
+  private static final double SHORT_IN_AN_OUTAGE_UP_TO = 0.15;
 
   /** Some hosts take this much in slices that are long enough to be pauses. */
-  private static final double PAUSING_SHARE = 0.15;
+  private static final double PAUSING_SHARE = 0.1;
 
   private long[] last = {};
-  private volatile double share;
-  private volatile boolean isShort;
-  private volatile boolean explainsPauses;
+  private volatile double idle = 1;
+  private volatile double stolen;
+  private volatile double lately;
 
   /** Once a second, from one thread. */
   void measure() {
@@ -51,33 +52,29 @@ final class StealMeter {
             .limit(STEAL + 1)
             .mapToLong(Long::parseLong)
             .toArray();
-    if (last.length > STEAL) {
-      long all = Arrays.stream(now).sum() - Arrays.stream(last).sum();
-      long wanted = all - (now[IDLE] - last[IDLE]) - (now[IO_WAIT] - last[IO_WAIT]);
-      double stolen =
-          wanted <= LEAST_WANTED * all ? 0 : (double) (now[STEAL] - last[STEAL]) / wanted;
-      share = Double.isNaN(share) ? stolen : share + (stolen - share) / SMOOTHING;
-      explainsPauses = Math.max(stolen, share) >= PAUSING_SHARE;
-      isShort = wanted >= SHORT_FROM * all;
-    } else {
-      share = Double.NaN; // Or a node that has just started would pass for quick on any host.
+    long all = Arrays.stream(now).sum() - Arrays.stream(last).sum();
+    if (last.length > STEAL && all > 0) {
+      long spare = now[IDLE] - last[IDLE] + now[IO_WAIT] - last[IO_WAIT];
+      double share = (double) (now[STEAL] - last[STEAL]) / Math.max(1, all - spare);
+      idle = towards((double) spare / all, idle, IDLE_SMOOTHING);
+      stolen = towards(share, stolen, STEAL_SMOOTHING);
+      lately = Math.max(share, stolen);
     }
     last = now;
   }
 
-  /** Whether the machine had little time to spare in the last second. */
-  boolean isShort() {
-    return isShort;
+  /** Whether the host has lately taken enough for such pauses of the node to be its doing. */
+  boolean explains(Capacity.Sign pauses) {
+    return lately >= (pauses == Capacity.Sign.SICK ? 2 : 1) * PAUSING_SHARE;
   }
 
-  /** Whether the host has lately taken enough for the node's pauses to be its doing. */
-  boolean explainsPauses() {
-    return explainsPauses;
+  /** How many hundredths it gets of the time that it wants: all, unless it has none to spare. */
+  int grantedPercent(boolean lacksFellows) {
+    boolean isShort = idle <= (lacksFellows ? SHORT_IN_AN_OUTAGE_UP_TO : SHORT_UP_TO);
+    return isShort ? (int) Math.round(100 * (1 - stolen)) : 100;
   }
 
-  /** How many hundredths it gets of the time that it wants, or 0 if that is not known yet. */
-  int grantedPercent() {
-    double stolen = share;
-    return Double.isNaN(stolen) ? 0 : (int) Math.max(1, Math.round(100 * (1 - stolen)));
+  private static double towards(double sample, double mean, double smoothing) {
+    return mean + (sample - mean) / smoothing;
   }
 }

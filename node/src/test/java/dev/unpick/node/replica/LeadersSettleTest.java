@@ -39,33 +39,27 @@ class LeadersSettleTest {
   }
 
   @Test
-  void aMachineAtHalfSpeedKeepsSomeLeaders_throughARepairAndAnIdleTime() {
+  void aMachineAtHalfSpeedKeepsSomeLeaders_andIsTriedEverMoreRarely() {
     first.steal = () -> 0.5;
-    assertThat(model.run(30)).isLessThanOrEqualTo(55);
+    assertThat(model.run(22)).isLessThanOrEqualTo(55);
     assertThat(first.leads()).isBetween(30, 45);
+    assertThat(model.run(400)).isLessThanOrEqualTo(300);
 
     model.load = Load.PRESSED;
-    assertThat(model.run(300)).isZero();
-
-    model.load = Load.IDLE;
-    model.run(60);
-    assertThat(model.misplaced()).isZero();
     assertThat(model.run(300)).isZero();
   }
 
-  /** As one did in a run on virtual machines, whether it led anything or not. */
+  /** As on virtual machines, where that came and went, and ended once they had more to do. */
   @Test
-  void alsoIfItsHostTakesTheTimeInLongSlices() {
+  void oneWithTimeToSpareKeepsAll_howeverLateItsHostWakesIt() {
     var random = new Random(seed);
-    first.steal = () -> 0.3 + 0.3 * random.nextDouble();
+    first.steal = () -> 0.2 + 0.2 * random.nextDouble();
     first.paused = _ -> 0.25 + 0.2 * random.nextDouble();
-    assertThat(model.run(300)).isLessThanOrEqualTo(55);
-    assertThat(first.leads()).isBetween(30, 45);
+    assertThat(model.run(300)).isZero();
 
-    model.load = Load.PRESSED;
-    model.machine(1).kill();
-    model.run(10);
-    assertThat(first.leads()).isBetween(55, 70);
+    model.load = Load.IDLE;
+    first.steal = () -> 0.8;
+    assertThat(model.run(300)).isZero();
   }
 
   @Test
@@ -82,7 +76,7 @@ class LeadersSettleTest {
     var second = new AtomicInteger();
     first.steal = () -> second.incrementAndGet() % 40 < 10 ? 0.6 : 0;
     model.load = Load.PRESSED;
-    assertThat(model.run(200)).isLessThanOrEqualTo(110);
+    assertThat(model.run(200)).isLessThanOrEqualTo(150);
     assertThat(model.run(800)).isZero();
   }
 
@@ -185,7 +179,7 @@ class LeadersSettleTest {
     model.run(60);
     model.load = Load.PRESSED;
     model.machine(1).kill();
-    model.run(10);
+    model.run(25);
     assertThat(first.leads()).isBetween(55, 70);
     assertThat(model.run(300)).isLessThanOrEqualTo(5);
   }

@@ -81,23 +81,32 @@ class PacesTest {
   }
 
   @Test
-  void aNodeWhoseHostTakesHalfItsTimeSaysSoWithinFiveSeconds_evenOnceItHasLessToDo() {
-    spend(5, 50, 2);
-    spend(4, 42, 47);
+  void aFullMachineWhoseHostTakesHalfItsTimeSaysSoWithinSeconds() {
+    spend(10, 70, 2);
+    spend(7, 48, 52);
     assertThat(own.capacity()).isEqualTo(2);
-
-    spend(10, 42, 47);
-    spend(60, 15, 15);
+    spend(5, 48, 52);
     assertThat(own.capacity()).isEqualTo(1);
     assertThat(own.problem()).isNull();
 
-    spend(60, 15, 1);
-    assertThat(own.capacity()).isGreaterThan(1);
+    spend(Capacity.FIRST_CALM_ROUNDS + 1, 15, 1);
+    assertThat(own.capacity()).isEqualTo(Capacity.FULL);
+  }
+
+  /** These are the counts of a machine that left writes unserved while a zone was lost. */
+  @Test
+  void withAFellowDownItNeedNotBeQuiteFull() {
+    spend(20, 42, 47);
+    assertThat(own.capacity()).isEqualTo(Capacity.FULL);
+
+    lastIsDown = true;
+    spend(6, 42, 47);
+    assertThat(own.capacity()).isEqualTo(1);
   }
 
   @Test
   void oneWhoseHostTakesNearlyAllLeadsNothing() {
-    spend(10, 15, 85);
+    spend(15, 15, 85);
     assertThat(own.problem()).isEqualTo(Paces.WITHHELD);
   }
 
@@ -115,7 +124,7 @@ class PacesTest {
   void norIsStealWhileTheMachineHasTimeToSpare() {
     spend(5, 50, 2);
     spend(10, 8, 8);
-    spend(4, 10, 50);
+    spend(60, 30, 54);
     assertThat(own.capacity()).isEqualTo(Capacity.FULL);
   }
 
