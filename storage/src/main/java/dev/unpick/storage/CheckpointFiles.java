@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,8 @@ final class CheckpointFiles {
       Path checkpoint, List<Checkpoint.File> files, Path history, Path rocks, boolean readOnly) {
     for (Checkpoint.File file : files) {
       Path source = checkpoint.resolve(file.name());
-      Path target = workingPath(file, history, rocks);
+      String name = workingName(file);
+      Path target = (name.equals(file.name()) ? history : rocks).resolve(name);
       file.checkSize(checkpoint);
       if (!isImmutable(file)) {
         file.verify(checkpoint);
@@ -65,17 +67,14 @@ final class CheckpointFiles {
     return files;
   }
 
-  /** Of a checkpoint's files, the bytes of those that the working folders no longer have. */
-  static long replacedBytes(List<Checkpoint.File> files, Path history, Path rocks) {
+  /** Of a checkpoint's files, the bytes of those that the store no longer works on. */
+  static long replacedBytes(List<Checkpoint.File> files, Set<String> history, Path rocks) {
     return files.stream()
-        .filter(file -> isImmutable(file) && !Files.exists(workingPath(file, history, rocks)))
+        .filter(file -> isImmutable(file) && !file.name().endsWith(Manifest.SUFFIX))
+        .filter(file -> !history.contains(file.name()))
+        .filter(file -> !Files.exists(rocks.resolve(workingName(file))))
         .mapToLong(Checkpoint.File::bytes)
         .sum();
-  }
-
-  private static Path workingPath(Checkpoint.File file, Path history, Path rocks) {
-    String name = workingName(file);
-    return (name.equals(file.name()) ? history : rocks).resolve(name);
   }
 
   private static Checkpoint.File describe(Path path, Checkpoint.@Nullable File earlier) {

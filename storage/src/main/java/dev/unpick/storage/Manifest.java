@@ -20,7 +20,7 @@ import java.util.List;
 record Manifest(long logIndex, long lastBatch, HistoryState history, List<Checkpoint.File> files) {
   static final Manifest EMPTY = new Manifest(0, 0, HistoryState.EMPTY, List.of());
 
-  private static final String SUFFIX = ".manifest";
+  static final String SUFFIX = ".manifest";
 
   static Path locate(Path directory) {
     return locate(directory, Folders.list(directory));

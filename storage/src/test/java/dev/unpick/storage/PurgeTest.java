@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.store.Batch;
-import dev.unpick.testsupport.Await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class PurgeTest {
@@ -76,7 +76,8 @@ class PurgeTest {
   }
 
   @Test
-  void aCheckpointKeepsWhatIsRewritten_untilTheNext() {
+  @Timeout(60)
+  void aCheckpointKeepsWhatIsRewritten_untilTheNext() throws InterruptedException {
     try (var store = DiskStore.open(folder, RandomWork.SMALL)) {
       put(store, "a", "first");
       store.checkpoint(1).join();
@@ -86,7 +87,10 @@ class PurgeTest {
 
       store.purge().join();
 
-      Await.until("the old tables are gone", () -> store.replacedBytes(before) > 0);
+      // RocksDB deletes in the background.
+      while (store.replacedBytes(before) == 0) {
+        Thread.sleep(10);
+      }
       assertThat(store.replacedBytes(store.checkpoint(2).join())).isZero();
     }
   }

@@ -30,7 +30,10 @@ public final class Snapshots {
   private static final long PEER_PATIENCE_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final Path root;
+
+  /** By index, which is negated for one that has been {@linkplain #replace replaced}. */
   private final Map<Long, Snapshot> kept = new ConcurrentHashMap<>();
+
   private final AtomicLong drafts = new AtomicLong();
   private volatile @Nullable Snapshot latest;
 
@@ -81,7 +84,7 @@ public final class Snapshots {
     Snapshot current = latest;
     for (Path child : children(root)) {
       if (current == null || !child.equals(current.folder)) {
-        if (child.getFileName().toString().startsWith(PREFIX)) {
+        if (child.getFileName().toString().matches(PREFIX + "\\d+")) {
           discard(child);
         } else {
           delete(child);
@@ -123,15 +126,16 @@ public final class Snapshots {
   }
 
   /**
-   * Puts a draft in the place of the latest snapshot, if that ends at the same entry and nobody has
-   * borrowed it. For a moment both are whole, under names that differ by a leading zero.
+   * Makes a draft the latest snapshot in place of one that ends at the same entry, unless that
+   * one's own forerunner is still in use. Their names differ by a leading zero, and either serves a
+   * start.
    */
   public synchronized void replace(Path draft, Seal seal) throws IOException {
     Snapshot old = latest;
-    if (old != null && old.seal.last().equals(seal.last()) && old.borrowers.get() == 0) {
-      String plain = PREFIX + seal.last().index();
-      adopt(seal(draft, seal, old.folder.endsWith(plain) ? PREFIX + "0" + seal.last().index() : plain));
-      discard(old.folder);
+    long index = seal.last().index();
+    if (old != null && old.seal.last().equals(seal.last()) && !kept.containsKey(-index)) {
+      adopt(seal(draft, seal, PREFIX + (old.folder.endsWith(PREFIX + index) ? "0" : "") + index));
+      kept.put(-index, old);
     }
   }
 
@@ -148,7 +152,9 @@ public final class Snapshots {
 
   /** Half deleted, a folder with the latest index could be taken for the latest after a crash. */
   private void discard(Path folder) throws IOException {
-    if (Files.exists(folder)) {
+    if (!Files.exists(folder) || indexOf(folder) != covered().index()) {
+      delete(folder);
+    } else {
       Path aside = root.resolve("draft-" + drafts.incrementAndGet());
       delete(aside);
       Files.move(folder, aside, StandardCopyOption.ATOMIC_MOVE);
@@ -165,8 +171,8 @@ public final class Snapshots {
   public synchronized void deleteUnused() throws IOException {
     for (Snapshot snapshot : List.copyOf(kept.values())) {
       if (isUnused(snapshot)) {
-        kept.remove(snapshot.seal.last().index());
-        delete(snapshot.folder);
+        kept.values().remove(snapshot);
+        discard(snapshot.folder);
       }
     }
   }
