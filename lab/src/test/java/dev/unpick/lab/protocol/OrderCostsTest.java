@@ -6,7 +6,6 @@ import com.sun.management.ThreadMXBean;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Staging;
 import dev.unpick.testkit.Network;
-import dev.unpick.testsupport.KnownBug;
 import java.lang.management.ManagementFactory;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,7 +25,7 @@ final class OrderCostsTest extends ThreeDepots {
     long late = allocatedBy(() -> revoke(10));
     reports.release();
 
-    KnownBug.stillBreaks(() -> assertThat(late).isLessThan(2 * early));
+    assertThat(late).isLessThan(2 * early);
   }
 
   @Test

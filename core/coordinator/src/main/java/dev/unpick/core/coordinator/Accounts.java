@@ -79,7 +79,7 @@ final class Accounts {
     needed.forEach((id, total) -> note(repairStore.findOrThrow(id), total));
     if (reports.all(_ -> true)) {
       repairStore
-          .active(it -> it.needed != null && !needed.containsKey(it.id) && isWaitOver(it))
+          .inHand(it -> it.needed != null && !needed.containsKey(it.id) && isWaitOver(it))
           .forEach(it -> note(it, null));
     }
   }

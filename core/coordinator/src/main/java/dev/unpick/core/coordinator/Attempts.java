@@ -66,7 +66,7 @@ final class Attempts {
   }
 
   void keepDrafts(Predicate<Repair> kept) {
-    repairStore.open().stream()
+    repairStore.openInHand().stream()
         .filter(each -> each.attempt != null && !kept.test(each))
         .forEach(this::redraft);
   }

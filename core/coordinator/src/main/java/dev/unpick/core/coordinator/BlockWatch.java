@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows blocks and unblockings until every partition enforces them. */
@@ -27,15 +28,21 @@ final class BlockWatch {
     this.courses = courses;
   }
 
-  void confirmBlock(Repair repair, long now) {
-    if (repair.blockedMicros == 0 && notBlocked(repair).isEmpty()) {
-      repair.blockedMicros = now;
-      repairStore.save(repair);
+  void confirmBlocks(long now) {
+    if (repairStore.openIds().isEmpty()) {
+      return;
+    }
+    long enforced = reports.all(_ -> true) ? reports.least(Report::blockVersion) : 0;
+    for (Repair repair : repairStore.blocking(it -> it.blockVersion <= enforced)) {
+      if (repair.blockVersion == 0 || lacking(repair).findAny().isEmpty()) {
+        repair.blockedMicros = now;
+        repairStore.save(repair);
+      }
     }
   }
 
   void confirmEnds() {
-    for (Repair repair : repairStore.active(Repair::isUnconfirmed)) {
+    for (Repair repair : repairStore.inHand(Repair::isUnconfirmed)) {
       if (unconfirmedIn(repair).isEmpty()) {
         repairStore.confirmUnblocking(repair);
       }
@@ -57,9 +64,12 @@ final class BlockWatch {
   }
 
   List<Integer> notBlocked(Repair repair) {
-    if (repair.blockedMicros != 0 || repair.blockVersion == 0) {
-      return List.of();
-    }
+    return repair.blockedMicros != 0 || repair.blockVersion == 0
+        ? List.of()
+        : lacking(repair).toList();
+  }
+
+  private Stream<Integer> lacking(Repair repair) {
     return reports.partitions().stream()
         .filter(
             partition -> {
@@ -67,8 +77,7 @@ final class BlockWatch {
               return report == null
                   || report.blockVersion() < repair.blockVersion
                   || awaitsDatabase(repair, partition);
-            })
-        .toList();
+            });
   }
 
   /** An attached database's partition takes a repair's rulings once the database enforces them. */

@@ -26,11 +26,9 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.ReadSetCommand;
 import dev.unpick.model.api.Refusal;
-import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.api.WebhookCommand;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.topology.Safeguards;
 import java.util.HashSet;
@@ -38,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's leader. It is on no live write's path. */
@@ -56,9 +53,6 @@ public final class Coordinator implements Machine {
 
   private static final long QUIET_MICROS_PER_PARTITION = 20;
   private static final long QUIET_STEP_MICROS = 50_000;
-
-  private static final int COPIES_ASKED_FOR = 3;
-  private static final int MAX_LISTED = 1000;
 
   private final Catalog catalog;
   private final Staging staging;
@@ -80,6 +74,8 @@ public final class Coordinator implements Machine {
   private final OrderPositions moments;
 
   private final Orders orders;
+  private final ControlDesk desk;
+  private final RepairSteps steps;
   private final Reversals reversals;
   private final Redos redos;
   private final RepairViews views;
@@ -100,9 +96,6 @@ public final class Coordinator implements Machine {
 
   /** By epoch. */
   private final Map<Long, RepairProgress> courses = new TreeMap<>();
-
-  /** By plan, the round that is under way. */
-  private final Map<Long, Cascade> cascades = new TreeMap<>();
 
   private long steppedAt;
 
@@ -156,7 +149,20 @@ public final class Coordinator implements Machine {
             moments,
             catalog,
             repair -> views.view(repair, List.of(), steppedAt));
+    steps =
+        new RepairSteps(
+            repairStore,
+            reports,
+            post,
+            second,
+            overtakers,
+            orders,
+            redos,
+            reversals,
+            new TreeMap<>());
     erasures = new Erasures(staging);
+    desk =
+        new ControlDesk(repairStore, orders, endorsements, slots, views, erasures, post::respond);
     erasureOrders = new ErasureOrders(staging, catalog, erasures, answers, endorsements, standing);
     maintenance = new Maintenance(staging, repairStore, reports, post, topology::safeguards, now);
     reportValidator =
@@ -181,6 +187,12 @@ public final class Coordinator implements Machine {
   public void submit(long ticket, Command command, long now) {
     reports.listening().advance(now);
     unread.readAll(now);
+    if (command instanceof Control control) {
+      if (desk.submit(ticket, control, now)) {
+        schedule();
+      }
+      return;
+    }
     Reply reply;
     try {
       reply =
@@ -193,7 +205,6 @@ public final class Coordinator implements Machine {
                         list.action(),
                         list.paging(),
                         erasures::shown);
-            case Control control -> execute(control, now);
             case ReadSetCommand reads -> readSets.submit(reads, now);
             case WebhookCommand webhook -> webhooks.submit(webhook, now);
             case ErasureCommand erasure ->
@@ -232,38 +243,9 @@ public final class Coordinator implements Machine {
     post.respond(ticket, reply);
   }
 
-  private Reply execute(Control control, long now) {
-    List<Repair> repairs =
-        switch (control) {
-          case Control.Show c -> List.of(repairStore.findOrThrow(c.repair()));
-          case Control.ListRepairs c ->
-              Stream.iterate(
-                      Math.min(c.beforeRepair() - 1, repairStore.coordinatorState().lastRepair),
-                      id -> id > 0,
-                      id -> id - 1)
-                  .limit(Math.clamp(c.limit(), 0, MAX_LISTED))
-                  .map(repairStore::findOrThrow)
-                  .toList();
-          default -> List.of(orders.take(control, now));
-        };
-    if (control instanceof Control.Revoke) {
-      endorsements.dropRevoked();
-    }
-    if (!(control instanceof Control.ListRepairs)) {
-      slots.lookedAt(repairs.getFirst(), now);
-    }
-    if (staging.hasChanges()) {
-      step(now);
-    }
-    return new Reply.Repairs(
-        repairs.stream()
-            .map(repair -> views.view(repair, views.shownRulings(repair, control, erasures), now))
-            .toList());
-  }
-
   /** Whether no partition is publishing a repair, or has yet to hear of one's end. */
   private boolean isAtRest() {
-    return repairStore.active(repair -> repair.phase().isApplying()).isEmpty()
+    return repairStore.inHand(repair -> repair.phase().isApplying()).isEmpty()
         && reports.all(report -> report.lastDone() == repairStore.coordinatorState().lastDone);
   }
 
@@ -316,8 +298,7 @@ public final class Coordinator implements Machine {
       maintenance.receive(from, ReviewMessage.CODEC.decode(review.bytes()), now);
       news = true;
     } else if (frame instanceof Frame.Inquiry answer) {
-      Inquiry inquiry = Inquiry.CODEC.decode(answer.bytes());
-      cascades.values().forEach(cascade -> cascade.take(from, inquiry));
+      steps.take(from, Inquiry.CODEC.decode(answer.bytes()));
     }
   }
 
@@ -345,10 +326,13 @@ public final class Coordinator implements Machine {
   public Ready drain(long now) {
     reports.listening().advance(now);
     // However long a step takes, all that had arrived before it is read before the next.
-    if (now < steppedAt || reports.listening().readThrough() - steppedAt >= pauseMicros()) {
+    if (now < steppedAt
+        || reports.listening().readThrough() - steppedAt >= pauseMicros()
+        || (desk.hasOrders() && staging.hasChanges())) {
       unread.readAll(now);
       step(now);
     }
+    desk.answerOrders(now);
     reportValidator.check().stampMessages();
     return nodes.bundle(post.drain(staging.seal()), now);
   }
@@ -387,11 +371,11 @@ public final class Coordinator implements Machine {
     reportValidator.heedLosses(now);
     repairStore.moves().listSome(now);
     schedule();
-    for (Repair repair : repairStore.open()) {
-      blocks.confirmBlock(repair, now);
+    blocks.confirmBlocks(now);
+    for (Repair repair : repairStore.openInHand()) {
       RepairProgress course = courseOf(repair);
       if (course != null) {
-        advance(repair, course, now);
+        steps.advance(repair, course, now);
       }
       outdated.review(repair, course, now);
       second.review(repair, course, now);
@@ -425,74 +409,8 @@ public final class Coordinator implements Machine {
     }
   }
 
-  private void advance(Repair repair, RepairProgress course, long now) {
-    boolean published =
-        course.advance(!repair.overtakes() && repairStore.overtaker() != null, now)
-            || overtakers.endsWithoutStragglers(repair, course, now);
-    if (published || course.publishes()) {
-      if (repair.overtakes() && repair.phase() == Phase.STARTING) {
-        overtakers.publishes(repair);
-        repairStore.noteVotes(repair, course.shares());
-      }
-      if (repair.phase() == Phase.STARTING) {
-        repair.cutIn = course.mayHaveSlips();
-      }
-      repairStore.attempts().frontierIssued(repair);
-    }
-    // With nothing to publish, it would otherwise end before any partition could vouch for it.
-    if (published && !reports.haveCopied(repair.pendingVersion)) {
-      published = false;
-      reports.partitions().stream()
-          .filter(partition -> !reports.isSilent(partition, now))
-          .limit(COPIES_ASKED_FOR)
-          .forEach(partition -> post.send(partition, new Frame.Store()));
-    }
-    boolean waits =
-        course.needsApproval()
-            || (repair.phase().isApplying()
-                && (repairStore.questions().hold(repair) || second.holds(repair, course::shares)));
-    if (waits && repair.hold == Repair.Hold.NONE) {
-      repairStore.hold(repair, Repair.Hold.OVER_LIMIT);
-      second.explainHold(repair, course.shares(), now);
-    } else if (published && !waits) {
-      // Only now is the count whole: a new leader's starts from nothing.
-      repairStore.hold(repair, Repair.Hold.NONE);
-    }
-    if (!repair.cascading.areOver() && course.hasCaughtUp()) {
-      followCascade(repair, now);
-    }
-    if (published) {
-      repairStore.amend().publishedHash =
-          repairStore.coordinatorState().publishedHash() + course.hash();
-      repair.approved.setAwaitedDefaults(RepairView.Total.of(course.shares()));
-      if (!repair.endedBefore) {
-        repair.approved.outlast(repairStore.coordinatorState().losses);
-      }
-      repairStore.endRevocations(repair, reports.furthestClock());
-      redos.noteDone(repair);
-      reversals.finish(repair, course.shares(), now);
-      redos.follow(repair, now);
-    }
-  }
-
-  private void followCascade(Repair plan, long now) {
-    Cascade round =
-        cascades.computeIfAbsent(
-            plan.id, _ -> new Cascade(plan, plan.cascading.group(), catalog, post));
-    if (round.advance(now)) {
-      List<Ruling.Verdict> verdicts = round.verdicts();
-      if (verdicts.isEmpty()) {
-        plan.cascading.next();
-      } else {
-        orders.cascade(plan, verdicts);
-      }
-      repairStore.save(plan);
-      cascades.remove(plan.id);
-    }
-  }
-
   private void settleResumed() {
-    List<Repair> lifted = repairStore.active(repair -> repair.hold == Repair.Hold.LIFTED);
+    List<Repair> lifted = repairStore.inHand(repair -> repair.hold == Repair.Hold.LIFTED);
     List<Long> withheld = repairStore.withheld();
     if (!lifted.isEmpty()
         && repairStore.applying() == null
@@ -509,14 +427,14 @@ public final class Coordinator implements Machine {
   private void schedule() {
     if (rollCall.isOpen()) {
       courses.clear();
-      cascades.clear();
+      steps.keepCascadesOf(List.of());
       return;
     }
     new Relapses(repairStore).dropOutdatedDrafts();
     overtakers.dropOrphans();
     scheduler.run();
     var epochs = new HashSet<Long>();
-    for (Repair repair : repairStore.open()) {
+    for (Repair repair : repairStore.openInHand()) {
       if (repair.attempt != null) {
         epochs.add(repair.epoch());
         courses.computeIfAbsent(
@@ -524,9 +442,7 @@ public final class Coordinator implements Machine {
       }
     }
     courses.keySet().retainAll(epochs);
-    cascades
-        .entrySet()
-        .removeIf(each -> repairStore.open().stream().noneMatch(each.getValue()::isAbout));
+    steps.keepCascadesOf(repairStore.openInHand());
   }
 
   @Override

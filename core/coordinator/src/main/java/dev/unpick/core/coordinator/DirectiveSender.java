@@ -85,6 +85,9 @@ final class DirectiveSender {
     /** It then needs nothing until its next report, or for this long since {@link #at}. */
     long restMicros;
 
+    /** Since when it has been sent every revocation that it has not confirmed, or 0. */
+    long offeredAt;
+
     Last(Directive directive, Lineage.Mandate mandate, long at, int bytes) {
       this.directive = directive;
       this.mandate = mandate;
@@ -154,8 +157,10 @@ final class DirectiveSender {
   private int direct(int partition, @Nullable Last last, Round round, long now) {
     Report report = reports.of(partition);
     Lineage.Mandate mandate = reportValidator.mandateFor(partition);
-    Directive directive =
-        round.directive(partition, report, new Version(mandate.stamp().tenure(), count + 1));
+    Last offer = last != null && report != null && isOnItsWay(last, report, now) ? last : null;
+    long offered = offer == null ? 0 : offer.directive.standing().blockVersion();
+    var version = new Version(mandate.stamp().tenure(), count + 1);
+    Directive directive = round.directive(partition, report, version, offered);
     boolean current = report != null && isCurrent(report, directive);
     boolean asks = asking.remove(partition);
     boolean idle = report != null && report.drafts().stream().allMatch(Report.Progress::isIdle);
@@ -170,6 +175,10 @@ final class DirectiveSender {
                 || !directive.forBystander().equals(last.directive.forBystander())))) {
       last = send(partition, directive, mandate, now);
       bytes = last.bytes;
+      if (directive.revocations().isEmpty()
+          || lastChange(directive) == round.standing.blockVersion()) {
+        last.offeredAt = offer == null ? now : offer.offeredAt;
+      }
     } else if (isDue(last, current, idle, now)) {
       last.at = now;
       post.send(partition, new Frame.Unchanged(last.directive.version(), 0, 0));
@@ -185,6 +194,14 @@ final class DirectiveSender {
     last.report = report == null ? Version.NONE : report.version();
     last.restMicros = rests ? pauseAfter(last, current, true) : 0;
     return bytes;
+  }
+
+  /**
+   * Whether to count on a partition's getting the revocations that it has been sent. Otherwise each
+   * of many quick orders would have all the earlier ones sent again.
+   */
+  private static boolean isOnItsWay(Last last, Report report, long now) {
+    return report.version().equals(last.report) && Math.abs(now - last.offeredAt) < BUSY_MICROS;
   }
 
   private Last send(int partition, Directive directive, Lineage.Mandate mandate, long now) {
@@ -246,7 +263,8 @@ final class DirectiveSender {
       urgentNews = List.of(common, standing.withoutOpenRepairs(), seals);
     }
 
-    Directive directive(int partition, @Nullable Report report, Version version) {
+    /** The partition is taken to have the revocation log up to the offered version. */
+    Directive directive(int partition, @Nullable Report report, Version version, long offered) {
       return new Directive(
           version,
           // From a directive for no leader, a partition takes only the revocation log.
@@ -255,7 +273,9 @@ final class DirectiveSender {
           deployment,
           standing,
           reports.furthestClock(),
-          report == null ? List.of() : repairStore.revocations().after(report.blockVersion()),
+          report == null
+              ? List.of()
+              : repairStore.revocations().after(Math.max(offered, report.blockVersion())),
           state.followUpsTaken.getOrDefault(partition, 0L),
           nettedWith(partition, state),
           state.nettingLostThrough.getOrDefault(partition, 0L),

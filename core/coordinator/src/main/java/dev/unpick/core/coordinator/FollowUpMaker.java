@@ -65,7 +65,7 @@ final class FollowUpMaker {
         Math.min(sinceLast, Math.abs(now - lastQuiet)) >= FOLLOW_UP_BESIDE_REPAIR_MICROS
             && (applying == null || !OrderConflicts.goesAlone(applying));
     boolean sparesPlans =
-        repairStore.open().size() > repairStore.approved().size()
+        repairStore.openIds().size() > repairStore.approved().size()
             && sinceLast < FOLLOW_UP_BESIDE_PLANS_MICROS
             && !(isQuiet && (lastPageWasFull || hasFullPage()));
     return (isQuiet || isOverdue) && !sparesPlans && followUp(now);
@@ -78,7 +78,7 @@ final class FollowUpMaker {
       return;
     }
     Set<Long> open =
-        repairStore.approved().stream()
+        repairStore.inHand(it -> it.phase().isApproved()).stream()
             .filter(it -> it.kind == Repair.Kind.FOLLOW_UP)
             .map(it -> it.id)
             .collect(Collectors.toSet());

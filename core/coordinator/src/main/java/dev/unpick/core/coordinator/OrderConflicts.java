@@ -2,9 +2,9 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Ruling;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,7 +19,17 @@ record OrderConflicts(Verdicts verdicts) {
     return repair.redo != null
         || repair.endedBefore
         || repair.mayHaveRunBefore
-        || !repair.rulingsOf(Ruling.OnHandler.class).isEmpty();
+        || hasRuling(repair, Ruling.OnHandler.class::isInstance);
+  }
+
+  /** One repair may be compared with thousands, so this makes no stream. */
+  private static boolean hasRuling(Repair repair, Predicate<Ruling> wanted) {
+    for (int index = 0; index < repair.rulings.size(); index++) {
+      if (wanted.test(repair.rulings.get(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static boolean onlyAnswers(Repair repair) {
@@ -50,19 +60,23 @@ record OrderConflicts(Verdicts verdicts) {
     return others.stream().flatMap(this::actionsOf).anyMatch(named::contains);
   }
 
-  boolean mustFollow(Repair later, Repair earlier) {
-    if (goesAlone(later)
-        || goesAlone(earlier)
-        || !later.rulings.stream().allMatch(OrderConflicts::isPlain)) {
-      return true;
+  /** Tells the earlier repairs that one must follow. */
+  Predicate<Repair> mustPrecede(Repair later) {
+    if (goesAlone(later) || !later.rulings.stream().allMatch(OrderConflicts::isPlain)) {
+      return _ -> true;
     }
-
+    Set<String> principals = later.principalsOf(Ruling.OnPrincipal.class);
+    Set<Position> named = actionsOf(later).collect(Collectors.toSet());
     // What a recall says depends on earlier verdicts, and on who is revoked.
-    return !earlier.rulingsOf(Ruling.Recall.class).isEmpty()
-        || !Collections.disjoint(
-            later.principalsOf(Ruling.OnPrincipal.class),
-            earlier.principalsOf(Ruling.OnPrincipal.class))
-        || (later.verdicts() > 0 && nameOneAction(later, earlier));
+    Predicate<Ruling> isRelated =
+        it ->
+            it instanceof Ruling.Recall
+                || (it instanceof Ruling.OnPrincipal on && principals.contains(on.principal()));
+    boolean hasVerdicts = later.verdicts() > 0;
+    return earlier ->
+        goesAlone(earlier)
+            || hasRuling(earlier, isRelated)
+            || (hasVerdicts && namesAny(earlier, named));
   }
 
   private static boolean isPlain(Ruling ruling) {
@@ -72,8 +86,7 @@ record OrderConflicts(Verdicts verdicts) {
         || ruling.verdicts() > 0;
   }
 
-  private boolean nameOneAction(Repair later, Repair earlier) {
-    Set<Position> named = actionsOf(later).collect(Collectors.toSet());
+  private boolean namesAny(Repair earlier, Set<Position> named) {
     return earlier.verdicts() > MAX_VERDICTS || actionsOf(earlier).anyMatch(named::contains);
   }
 

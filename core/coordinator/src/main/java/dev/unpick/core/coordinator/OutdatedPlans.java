@@ -46,11 +46,11 @@ record OutdatedPlans(RepairStore repairStore) {
 
   /** Call it in each step, after approvals have lapsed and before the next repair starts. */
   void discardContradicted(long now) {
-    for (Repair repair : repairStore.active(OutdatedPlans::waitsToLetIn)) {
+    for (Repair repair : repairStore.inHand(OutdatedPlans::waitsToLetIn)) {
       if (repair.phase() == Phase.PLAN) {
         discardIfRevokedSince(repair, now);
       }
-      for (Repair plan : repairStore.active(it -> it.phase() == Phase.PLAN && it.id < repair.id)) {
+      for (Repair plan : repairStore.inHand(it -> it.phase() == Phase.PLAN && it.id < repair.id)) {
         if (repair.phase().isOpen()) {
           reconcile(plan, repair, now);
         }
@@ -61,6 +61,11 @@ record OutdatedPlans(RepairStore repairStore) {
   private static boolean waitsToLetIn(Repair repair) {
     return repair.kind == Repair.Kind.ORDERED
         && repair.phase().successors().contains(Phase.DISCARDED)
+        && letsIn(repair);
+  }
+
+  static boolean letsIn(Repair repair) {
+    return !repair.rulings.isEmpty()
         && (repair.rulings.getFirst() instanceof Ruling.Reinstate
             || repair.rulings.getFirst() instanceof Ruling.Unblock);
   }

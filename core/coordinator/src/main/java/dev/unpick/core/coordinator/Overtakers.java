@@ -5,8 +5,8 @@ import dev.unpick.core.control.Report;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.api.Turn;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -54,6 +54,9 @@ final class Overtakers {
 
   private boolean plansWereOutdated;
 
+  /** As of this step. */
+  private Set<Integer> silent = Set.of();
+
   private static final class Tries {
     /** Null unless it has to wait. */
     @Nullable Turn refusal;
@@ -89,7 +92,7 @@ final class Overtakers {
   }
 
   private @Nullable Repair ahead() {
-    List<Repair> approved = repairStore.approved();
+    Collection<Repair> approved = repairStore.approved();
     Repair overtaker = repairStore.overtaker();
     Repair first = approved.stream().filter(it -> !it.equals(overtaker)).findFirst().orElse(null);
     if (first == null || first.attempt == null || first.overtakes()) {
@@ -132,7 +135,8 @@ final class Overtakers {
     if (ahead == null || Math.abs(now - aheadSince) < GRACE_MICROS) {
       return;
     }
-    for (Repair repair : repairStore.open()) {
+    silent = reports.absent(now);
+    for (Repair repair : repairStore.openInHand()) {
       if (repair.overtakes() && !repair.phase().mayHavePublished()) {
         review(repair, ahead, now);
       }
@@ -150,7 +154,7 @@ final class Overtakers {
             .orElse(null);
     if (next != null && isReady(next, now)) {
       plansWereOutdated =
-          !repairStore.active(it -> it.phase() == Phase.PLAN && it.overtakes()).isEmpty();
+          !repairStore.inHand(it -> it.phase() == Phase.PLAN && it.overtakes()).isEmpty();
       repairStore.attempts().keepDrafts(repair -> repair.equals(ahead) || repair.equals(next));
       repairStore.attempts().start(next);
       triesOf(next).since = now;
@@ -177,7 +181,7 @@ final class Overtakers {
 
   private boolean mayTry(Repair repair, Repair ahead, long now) {
     Tries made = triesOf(repair);
-    if (made.refusal != null && hasLapsed(made.refusal, made.awaited, now)) {
+    if (made.refusal != null && hasLapsed(made.refusal, made.awaited)) {
       made.refusal = null;
       made.comparedAt = -1;
     }
@@ -190,10 +194,9 @@ final class Overtakers {
     return made.refusal == null && (repair.attempt != null || Math.abs(now - made.since) >= pause);
   }
 
-  private boolean hasLapsed(Turn refusal, Set<Integer> awaited, long now) {
+  private boolean hasLapsed(Turn refusal, Set<Integer> awaited) {
     return !repairStore.is(refusal.ahead(), Phase::isApproved)
-        || (refusal.reason() == Turn.Reason.ABSENT_SERVICE
-            && awaited.stream().anyMatch(partition -> !reports.isSilent(partition, now)));
+        || (refusal.reason() == Turn.Reason.ABSENT_SERVICE && !silent.containsAll(awaited));
   }
 
   /** Null unless its orders alone show that it has to wait. */
@@ -207,7 +210,7 @@ final class Overtakers {
     }
     return (repair.phase() == Phase.PLAN ? Stream.of(ahead) : repairStore.approved().stream())
         .takeWhile(earlier -> !earlier.equals(repair))
-        .filter(earlier -> conflicts.mustFollow(repair, earlier))
+        .filter(conflicts.mustPrecede(repair))
         .map(earlier -> Turn.of(earlier.id, Turn.Reason.RELATED_ORDER))
         .findFirst()
         .orElse(null);
@@ -242,7 +245,7 @@ final class Overtakers {
       made.refusal = Turn.of(ahead.id, Turn.Reason.TOO_LARGE);
     } else if (approved && course.outage() != null && !second.mustSize(repair)) {
       made.refusal = Turn.of(ahead.id, Turn.Reason.ABSENT_SERVICE);
-      made.awaited = reports.absent(now);
+      made.awaited = silent;
     } else if (approved && Math.abs(now - made.since) > limit) {
       made.failures++;
     } else {
@@ -264,7 +267,7 @@ final class Overtakers {
   /** Call it in the step that lets an overtaker publish. It then counts as the earlier repair. */
   void publishes(Repair repair) {
     // Its approval may have lapsed in this very step.
-    Repair ahead = repairStore.active(it -> it.attempt != null && isBeside(repair, it)).getFirst();
+    Repair ahead = repairStore.inHand(it -> it.attempt != null && isBeside(repair, it)).getFirst();
     repair.overtook = ahead.id;
     if (ahead.phase().isApplying()) {
       repairStore.attempts().swapTurns(repair, ahead);

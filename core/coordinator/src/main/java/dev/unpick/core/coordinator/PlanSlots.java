@@ -43,7 +43,7 @@ final class PlanSlots {
   void observe(Predicate<Repair> isReady, long now) {
     this.now = now;
     uses.keySet().removeIf(id -> !repairStore.is(id, phase -> phase == Phase.PLAN));
-    for (Repair plan : repairStore.active(it -> it.phase() == Phase.PLAN && isReady.test(it))) {
+    for (Repair plan : repairStore.inHand(it -> it.phase() == Phase.PLAN && isReady.test(it))) {
       Use use = uses.computeIfAbsent(plan.id, _ -> new Use());
       if (use.readyAt == 0 || use.wanted) {
         use.readyAt = now;
@@ -64,7 +64,7 @@ final class PlanSlots {
 
   /** The plans that are to have drafts now, among those that may. */
   List<Repair> choose(Predicate<Repair> allowed) {
-    return repairStore.active(it -> it.phase() == Phase.PLAN && allowed.test(it)).stream()
+    return repairStore.inHand(it -> it.phase() == Phase.PLAN && allowed.test(it)).stream()
         .sorted(Comparator.comparing(this::claimOf).thenComparingLong(this::placeOf))
         .limit(SLOTS)
         .toList();

@@ -208,7 +208,7 @@ final class Redos {
   /** A lost repair's record has no epoch. */
   private boolean redoesWithheld(Repair repair) {
     long from = Objects.requireNonNull(repair.redo).fromEpoch;
-    return repairStore.active(other -> other.isWithheld() && other.id != repair.id).stream()
+    return repairStore.inHand(other -> other.isWithheld() && other.id != repair.id).stream()
         .anyMatch(
             other ->
                 other.attempt == null
@@ -220,7 +220,7 @@ final class Redos {
    * An automatic one's effects wait only for as long as those of the repairs that it has redone.
    */
   void release() {
-    for (Repair repair : repairStore.active(each -> each.phase() == Phase.WITHHELD)) {
+    for (Repair repair : repairStore.inHand(each -> each.phase() == Phase.WITHHELD)) {
       if (repair.redo != null
           && repair.isAutomatic()
           && !redoesWithheld(repair)

@@ -53,7 +53,7 @@ record Relapses(RepairStore repairStore) {
    */
   List<Long> withheld() {
     var ids = new TreeSet<Long>();
-    for (Repair each : repairStore.active(this::isWithheld)) {
+    for (Repair each : repairStore.inHand(this::isWithheld)) {
       ids.add(each.id);
       if (each.acceptedBy != null && !repairStore.is(each.acceptedBy, Phase::isOpen)) {
         ids.add(each.acceptedBy);
@@ -129,7 +129,7 @@ record Relapses(RepairStore repairStore) {
 
   /** Call it in each step. */
   void releasePublished(SecondApproval second, long now) {
-    for (Repair holder : repairStore.active(it -> it.awaitsRelapses)) {
+    for (Repair holder : repairStore.inHand(it -> it.awaitsRelapses)) {
       if (holder.acceptedBy == null || !repairStore.is(holder.acceptedBy, Phase::isOpen)) {
         holder.awaitsRelapses = false;
         repairStore.save(holder);

@@ -19,10 +19,10 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Standing;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -43,7 +43,7 @@ final class RepairStore {
   private final HeededLosses heededLosses;
   private final StateTable<String, Long> revokedAt;
   private final LostAuthors lostAuthors = new LostAuthors(this);
-  private final Map<Long, Repair> active = new TreeMap<>();
+  private final ActiveRepairs active = new ActiveRepairs();
   private final RepairRange range = new RepairRange(this);
   private final Attempts attempts = new Attempts(this);
 
@@ -78,7 +78,7 @@ final class RepairStore {
     coordinatorState
         .get()
         .active
-        .forEach(id -> active.put(id, Objects.requireNonNull(stored.get(id))));
+        .forEach(id -> active.note(Objects.requireNonNull(stored.get(id))));
   }
 
   /** To read. */
@@ -170,7 +170,7 @@ final class RepairStore {
   }
 
   @Nullable Repair find(long id) {
-    Repair repair = active.get(id);
+    Repair repair = active.find(id);
     return repair != null ? repair : stored.get(id);
   }
 
@@ -205,7 +205,25 @@ final class RepairStore {
 
   /** Oldest first, as are the other lists unless they say otherwise. */
   List<Repair> active(Predicate<Repair> wanted) {
-    return active.values().stream().filter(wanted).toList();
+    return active.all(wanted);
+  }
+
+  /** See {@link ActiveRepairs#inHand}. A step asks for no others. */
+  List<Repair> inHand(Predicate<Repair> wanted) {
+    return active.inHand(wanted);
+  }
+
+  List<Repair> openInHand() {
+    return inHand(repair -> repair.phase().isOpen());
+  }
+
+  /** See {@link ActiveRepairs#blocking}. */
+  List<Repair> blocking(Predicate<Repair> wanted) {
+    return active.blocking(wanted);
+  }
+
+  List<Long> openIds() {
+    return active.openIds();
   }
 
   List<Repair> open() {
@@ -218,40 +236,34 @@ final class RepairStore {
 
   /** Whether a repair is active, and in such a phase. It reads nothing from the store. */
   boolean is(long id, Predicate<Phase> wanted) {
-    Repair repair = active.get(id);
+    Repair repair = active.find(id);
     return repair != null && wanted.test(repair.phase());
   }
 
-  /** Those that have their turn, and then those that wait for it, in the order of approval. */
-  List<Repair> approved() {
-    return active(repair -> repair.phase().isApproved()).stream()
-        .sorted(
-            Comparator.comparing((Repair repair) -> repair.phase() == Phase.QUEUED)
-                .thenComparingLong(repair -> repair.approval)
-                .thenComparing(OrderConflicts::onlyAnswers))
-        .toList();
+  /** See {@link ActiveRepairs#approved}. */
+  SequencedCollection<Repair> approved() {
+    return active.approved();
   }
 
   /** The repair that is being applied, or is next. */
   @Nullable Repair applying() {
-    List<Repair> approved = approved();
-    return approved.isEmpty() ? null : approved.getFirst();
+    return approved().isEmpty() ? null : approved().getFirst();
   }
 
   /** The repair that has its turn beside another, if any. */
   @Nullable Repair overtaker() {
-    List<Repair> found = active(repair -> repair.phase().isApplying() && repair.overtakes());
+    List<Repair> found = inHand(repair -> repair.phase().isApplying() && repair.overtakes());
     return found.isEmpty() ? null : found.getFirst();
   }
 
   /** See {@link Repair#unfinishedIn}. */
   List<Repair> unfinished() {
-    return active(repair -> !repair.unfinishedIn.isEmpty());
+    return inHand(repair -> !repair.unfinishedIn.isEmpty());
   }
 
   List<Long> withheld() {
     var ids = new TreeSet<>(overLimit);
-    active(Repair::isWithheld).forEach(repair -> ids.add(repair.id));
+    inHand(Repair::isWithheld).forEach(repair -> ids.add(repair.id));
     return List.copyOf(ids);
   }
 
@@ -264,16 +276,14 @@ final class RepairStore {
         coordinatorState.lastDone,
         coordinatorState.released,
         coordinatorState.horizon,
-        open().stream().map(repair -> repair.id).toList(),
+        openIds(),
         coordinatorState.lastOddEpoch());
   }
 
   void save(Repair repair) {
     stored.put(repair.id, repair);
-    if (repair.isActive()
-        ? active.put(repair.id, repair) == null
-        : active.remove(repair.id) != null) {
-      amend().active = new TreeSet<>(active.keySet());
+    if (active.note(repair)) {
+      var _ = repair.isActive() ? amend().active.add(repair.id) : amend().active.remove(repair.id);
     }
     questions.review(repair.id);
   }
@@ -362,7 +372,7 @@ final class RepairStore {
   /** They stay void when their author is let in again. */
   private void voidApprovals(String principal, long now) {
     revokedAt.put(principal, now);
-    for (Repair repair : active(_ -> true)) {
+    for (Repair repair : active.approvedThrough(principal)) {
       if (repair.approved.withdraw(name -> Authority.withDelegators(name).contains(principal))) {
         save(repair);
       }

@@ -35,7 +35,7 @@ final class Reversals {
         repairStore.save(earlier);
       }
     }
-    for (Repair earlier : repairStore.active(it -> mayHide(it, repair) && !it.mayHideOrders)) {
+    for (Repair earlier : repairStore.inHand(it -> mayHide(it, repair) && !it.mayHideOrders)) {
       earlier.mayHideOrders = true;
       repairStore.save(earlier);
     }

@@ -284,9 +284,9 @@ public final class ControlCodec {
         .number(standing.lastEpoch())
         .number(standing.lastDone())
         .number(standing.released())
-        .number(standing.horizon())
-        .list(standing.openRepairs(), Encoder::number)
-        .number(standing.lastOddEpoch());
+        .number(standing.horizon());
+    IdRuns.CODEC.writer().accept(out, IdRuns.of(standing.openRepairs()));
+    out.number(standing.lastOddEpoch());
   }
 
   /** Up to value format 3, all epochs were numbered in one run. */
@@ -299,7 +299,7 @@ public final class ControlCodec {
         in.number(),
         in.number(),
         in.number(),
-        in.list(Decoder::number),
+        IdRuns.CODEC.reader().apply(in),
         in.hasMore() ? in.number() : lastEpoch);
   }
 

@@ -113,12 +113,16 @@ public record Directive(
       long lastOddEpoch) {
     public static final Standing NONE = new Standing(0, 0, 0, 0, 0, List.of(), 0);
 
+    public Standing {
+      openRepairs = IdRuns.of(openRepairs);
+    }
+
     /**
      * All but the open repairs, which change with every order and have no partition do anything.
      */
     public Standing withoutOpenRepairs() {
       return new Standing(
-          blockVersion, lastEpoch, lastDone, released, horizon, List.of(), lastOddEpoch);
+          blockVersion, lastEpoch, lastDone, released, horizon, IdRuns.NONE, lastOddEpoch);
     }
 
     /** If so, an epoch that is not open is closed for good. */
