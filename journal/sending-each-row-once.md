@@ -50,7 +50,10 @@ Transactions were ordered by their last writes. That is right for each row, but 
 | Record each reader's snapshot, and put the writers that it lacks after it | It also covers a slow commit. But under repeatable read a transaction can depend on one that its snapshot lacks, and ties have no right order |
 | **A deferred trigger takes one more turn, in each transaction that writes a table which a rule joins** | Chosen. Deferrable keys had one already, for each row. Now there is one for each transaction, in two steps, so that it outlasts `SET CONSTRAINTS` and the application's deferred triggers |
 
-**It leaves** the moment between that turn and the commit's becoming visible, which is the flush of the log, or the life of a prepared transaction. A replica, and a transaction that has been made read-only, take no such turn, since it failed them (N5306, N5307). An order that both reads and ends within it is unexplained, and the repair's `unseen-readers` question lists it.
+**It leaves** the moment between that turn and the commit's becoming visible, which is the flush of the log, or the life of a prepared transaction. An order that both reads and ends within it is unexplained, and the repair's `unseen-readers` question lists it.
+
+A replica, and a transaction that has been made read-only, take no such turn, since it failed them (N5306, N5307). So each turn records who is still open, and `MissedTurns` puts such a writer behind the last turn that it outlasted.
+That leaves readers which take no turn, since they write no table that a rule joins, and those under repeatable read, whose snapshots are too old to prove anything.
 
 **It costs** the application one more insert, delete and insert for each such transaction. This is the server process's CPU time in milliseconds, with the guide's rules, on PostgreSQL 15.
 The databases took turns in a shuffled order, on a machine that others kept busy. Each figure is the median of three rounds, and the last column also has this release's other changes to the triggers.

@@ -27,9 +27,17 @@ A run of the real 0.7.0 found that. No test has its recorded sums.
 
 The question is a notice: an action of its own, as for lost rows. So it is not in the plan, and comes once the undo has been recorded. A sum that began before an undo and committed after it is asked about as it is recorded.
 
+At first only the rows that an undo changed led to their sums. A row that the agent had put right itself, or had inserted and deleted, needs no change, and so its sum stayed wrong unasked.
+Now an undo shows the keys of the parents of all the work that it is about, as a witness would. Recording changes that cancel out would have needed no new mark, but erasures and rules take an undo's changes for real ones.
+
+## Witnesses that never ran
+
+A replica fires no witness, and one cannot write in a transaction that has been made read-only. Their sums passed for complete. Noting the session's role in each entry would cost every write, and cover only the first.
+So the proof is the other way round: a sum is complete only if its transaction has a witness's mark or a turn at its commit. A witness with nothing to show writes an empty mark, unless a turn is due.
+A transaction that writes its sum as a replica, and other such rows as usual, still passes.
+
 ## What it leaves
 
-- A wrong row that was overwritten before the repair gets no undo, and so no notice. Somebody else's overwrite awaits its own decision. The agent's own does not.
 - The last write of each principal is kept for a row, and eight in all. Earlier totals may have been billed too.
 - An undo says only how far back it reaches. If it takes back several transactions at once, a sum from between them may be asked about needlessly.
 - Sums that 0.7.0 recorded as untried or partial are not known as such. `{"as": "rules"}` is refused for the untried.

@@ -1,17 +1,22 @@
 # One night of rules differed from its second database
 
-**Open.** **Found by** a rerun of an outside check of rules, by a model, after the fixes to attached databases.
+**No fault of the product's: the check gave a decision the wrong answer.** **Found by** a rerun of an outside check of rules, by a model.
 
 **How it showed.** The check runs a shop's night under faults, keeps every decision, and compares the result with a database that got only the work that stands.
-With seed 3, three nodes and an overloaded machine, it ended with three kinds of difference, though it had settled and verified. Only its last line was kept.
+With seed 3 it once ended with three kinds of difference, though it had settled and verified. Only its last line was kept. It came again in the second of four more nights.
 
-| Later runs | Result |
+**Cause.** A writer drew the quantity that a revoked agent had just given the same line, and worked the gross out again, to the same value.
+That is [an update with two readings](../../docs/reference/rules.md#derive), as it is in 0.7.0, so it awaited a decision as `+unexplained:shop.lines.gross`. The check answered `keep`, which leaves the value.
+Its judge runs the statement again, which is the answer `{"as": "rules"}`. The difference shows only if no later write covers that line, or if it is billed meanwhile. The first guess, that the day's stricter rules had caused it, was wrong.
+
+With quantities of only 1 or 2, which makes it common:
+
+| The answer to that group | Nights |
 |---|---|
-| Seed 3 twice and seed 4 once, on three nodes | Stopped at a time limit |
-| Seed 3 twice, on one node | Right, with 2 and 3 decisions `+unexplained:shop.lines.gross` |
-| Seeds 3 and 4 on three nodes, with the day's later fixes | Right, with no such decision |
-| Seed 3 on three nodes, with 0.7.0 | Right, with no such decision |
+NIGHTS
 
-**A guess.** An unexplained value that is kept gives such a difference. The [stricter rules for what is explained](../sending-each-row-once.md) and [sums with gaps](../unknown-sums.md) both make more of those.
+**The difference in the check.** Its `keep_all` should answer that group with `decision replace --input '{"as": "rules"}'`.
 
-**Test.** None.
+**Not built.** A statement that works the value out could count as the job, and save the question. But bulk saves of whole rows are expressions too, such as `CASE id WHEN` or `FROM (VALUES ...)`.
+
+**Test.** `UnchangedSavesTest.oneThatIsWorkedOutFromARepeatedQuantityIsAskedAbout`.

@@ -95,23 +95,28 @@ public final class Inbox {
    */
   void read(String floor, Layouts layouts, Taker taker) throws SQLException {
     String small = "size <= " + PAGED_BYTES;
+    // The planner takes the inbox for nearly empty, and would compare each entry with every other.
+    sql.run("set local enable_nestloop = off");
     sql.forEach(
         """
         select %s, place, size, xid::text::bigint, (extract(epoch from boot) * 1e6)::bigint,
           (extract(epoch from max(at) over whole) * 1e6)::bigint, (extract(epoch from began) * 1e6)::bigint,
           rel::oid, %s, %s, split_part(abridged, '@', 1), old_tuple, new_tuple, shares_key, by_trigger, %s,
           coalesce(outcome, 'NONE'), origin
-        from unpick.waiting left join (%s) net using (place), lateral (select coalesce(octet_length(old), 0)::bigint + octet_length(new)
+        from unpick.waiting left join (%s) net using (place) left join (%s) missed using (boot, xid),
+          lateral (select coalesce(octet_length(old), 0)::bigint + octet_length(new)
           + coalesce(octet_length(statement), 0) + coalesce(octet_length(receipts), 0)) sized (size)
         where xid >= ?::xid8 window era as (partition by boot), whole as (partition by boot, xid)
-        order by boot is not null, max(age(stored_by)) over era desc, min(at) over era, max(turn) over whole, waiting.xid, turn, at
+        order by boot is not null, max(age(stored_by)) over era desc, min(at) over era,
+          greatest(max(turn) over whole, open_at + 0.5), max(turn) over whole, waiting.xid, turn, at
         """
             .formatted(
                 texts(small, small),
                 legible.formatted("role"),
                 legible.formatted(LABEL),
                 legible.formatted("path"),
-                NetInserts.query(sql, layouts, floor)),
+                NetInserts.query(sql, layouts, floor),
+                MissedTurns.query(sql, floor)),
         row -> taker.take(entry(row)),
         floor);
   }

@@ -50,6 +50,11 @@ public final class InboxReader {
   private List<Edit> edits = new ArrayList<>();
   private List<Edit> seen = new ArrayList<>();
   private int seenCells;
+
+  /** A table with a sum in which the transaction has written, and whether its witnesses ran. */
+  private @Nullable Layout summing;
+
+  private boolean isWitnessed;
   private long number;
   private long xid;
   private long micros;
@@ -118,6 +123,7 @@ public final class InboxReader {
     Inbox.Texts texts = entry.texts();
     String said = texts.statement();
     if (entry.role().isEmpty() && said.equals(Witness.MARK)) {
+      isWitnessed = true;
       witness(layouts.current(entry.rel()), texts);
       return;
     }
@@ -127,6 +133,8 @@ public final class InboxReader {
         reaches = marked;
         visibleMicros = sql.number("select (extract(epoch from clock_timestamp()) * 1e6)::bigint");
         sent.undoing();
+      } else if (said.equals("turn")) {
+        isWitnessed |= marked == 0;
       } else if (said.equals("move")) {
         // What follows is no part of the undo: it stands, or is undone, like anybody's work.
         end(true);
@@ -160,7 +168,10 @@ public final class InboxReader {
     }
   }
 
-  private void witness(@Nullable Layout table, Inbox.Texts texts) {
+  private void witness(@Nullable Layout table, Inbox.Texts texts) throws SQLException {
+    if (reaches != 0 && seenCells >= Witness.MOST_CELLS) {
+      end(false);
+    }
     if (table != null && table.body().rules() != null && seenCells < Witness.MOST_CELLS) {
       List<Edit> rows = Witness.rows(table, texts.readable() ? texts.now() : Witness.FAILED);
       seenCells += rows.stream().mapToInt(Witness::cellsOf).sum();
@@ -243,6 +254,9 @@ public final class InboxReader {
     if (rules != null && rules.send() != null) {
       chars += SENT_WEIGHT * Math.min(edit.chars(), Sending.MOST_CHARS);
     }
+    if (summing == null && rules != null && edit.after() != null && !rules.summed().isEmpty()) {
+      summing = edit.layout();
+    }
     edits.add(edit);
     for (Reference parent : layouts.parentsOf(edit, beganMicros, micros)) {
       parentCells += parents.add(parent.spelled()) ? parent.table().columns().size() + 1 : 0;
@@ -254,6 +268,11 @@ public final class InboxReader {
       early.releaseAll();
       arrivals.releaseAll();
     }
+    if (last && summing != null && !isWitnessed && reaches == 0) {
+      // A replica fires none, and they cannot write once a transaction is read-only.
+      seen.addAll(Witness.rows(summing, Witness.FAILED));
+    }
+    boolean shows = last || reaches != 0;
     if (!edits.isEmpty() || reaches != 0 || !unreadable.isEmpty()) {
       sink.accept(
           new Commit(
@@ -272,16 +291,20 @@ public final class InboxReader {
               visibleMicros,
               Chains.ordered(edits),
               byTriggers.keySet().stream().filter(byTriggers::get).toList(),
-              last ? seen : List.of()));
+              shows ? seen : List.of()));
     }
     edits = new ArrayList<>();
     cells = 0;
     chars = 0;
     parentCells = 0;
     parents.clear();
-    if (last) {
+    if (shows) {
       seen = new ArrayList<>();
       seenCells = 0;
+    }
+    if (last) {
+      summing = null;
+      isWitnessed = false;
       part = 0;
       reaches = 0;
       visibleMicros = 0;

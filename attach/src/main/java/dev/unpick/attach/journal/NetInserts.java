@@ -39,8 +39,6 @@ final class NetInserts {
     if (tables.isEmpty()) {
       return "select '' as place, '' as outcome, 0 as origin where false";
     }
-    // The planner takes the inbox for nearly empty, and would compare each entry with every other.
-    sql.run("set local enable_nestloop = off");
     // The CASE makes it expect many new rows, so that it hashes the later changes once. It would
     // otherwise read them all again for each time that one row was updated.
     return """

@@ -14,6 +14,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableRules(
     List<String> read, List<Derive> derive, Sending.@Nullable Target send, List<Join> summedIn) {
+  /** The names of the tables that its own rules sum. */
+  public List<String> summed() {
+    return derive.stream()
+        .flatMap(rule -> rule.joins.stream())
+        .filter(Join::children)
+        .map(Join::table)
+        .distinct()
+        .toList();
+  }
+
   /**
    * The rule of a column.
    *

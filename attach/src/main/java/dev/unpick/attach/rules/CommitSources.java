@@ -43,7 +43,7 @@ public final class CommitSources {
       // An add reports no other cells of its row.
       found.add(edit, !commit.isUndo() && edit.onlyAdds() ? edit.before() : null);
     }
-    commit.seen().forEach(row -> found.add(row, row.after()));
+    commit.seen().forEach(commit.isUndo() ? found::addSumming : row -> found.add(row, row.after()));
     return found.read.isEmpty()
         ? null
         : new Sources(
@@ -52,6 +52,17 @@ public final class CommitSources {
             List.copyOf(found.links),
             Witness.isPartial(commit) ? true : null,
             commit.isUndo() ? commit.reaches() : null);
+  }
+
+  /** An undo does not say which of the row's children it was about. */
+  private void addSumming(Edit parent) {
+    read.add(parent.layout().generation());
+    for (String name : requireNonNull(parent.layout().body().rules()).summed()) {
+      Layout children = tables.apply(name);
+      if (children != null) {
+        links.add(new Sources.Link(parent.row(), new RowName(children.generation(), "")));
+      }
+    }
   }
 
   private void add(Edit edit, @Nullable Image shown) {

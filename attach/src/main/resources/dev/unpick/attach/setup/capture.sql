@@ -36,6 +36,7 @@ create or replace function unpick.take_turn() returns trigger language plpgsql s
 set search_path = pg_catalog, pg_temp set enable_seqscan = off as $$
 declare
   due text := current_setting('unpick.turn', true);
+  place bigint;
 begin
   if current_setting('transaction_read_only')::boolean then
     -- It has been made so since its last write, whose turn has to do.
@@ -51,8 +52,12 @@ begin
     delete from unpick.due_turns where ctid = new.ctid;
   else
     due := set_config('unpick.turn', '', true);
-    insert into unpick.inbox (turn, xid, at, statement, new, boot, began)
-      values (pg_current_wal_insert_lsn() - '0/0', pg_current_xact_id(), clock_timestamp(), 'turn', '0', pg_postmaster_start_time(), now());
+    -- The snapshot is younger than the turn, so whoever it lacks commits after that.
+    place := pg_current_wal_insert_lsn() - '0/0';
+    insert into unpick.inbox (turn, xid, at, statement, old, new, boot, began)
+      values (place, pg_current_xact_id(), clock_timestamp(), 'turn',
+        case current_setting('transaction_isolation') when 'read committed' then pg_current_snapshot()::text end,
+        case current_setting('session_replication_role') when 'replica' then '1' else '0' end, pg_postmaster_start_time(), now());
   end if;
   return null;
 end $$;

@@ -62,7 +62,8 @@ $$;
 -- those that the transaction wrote, and would otherwise know nothing of any that have never changed. A copy
 -- needs none: if its source has never changed, no repair can change it.
 -- A witness that cannot read all of its rows at once shows null, and the write commits. So does one in a
--- serializable transaction, where a read could make it or another fail.
+-- serializable transaction, where a read could make it or another fail. One with nothing to show says so,
+-- unless a turn will prove that it has run.
 create or replace function unpick.write_witness(own unpick.rules) returns void language plpgsql set search_path = pg_catalog, pg_temp as $do$
 declare
   mark constant text := $$insert into unpick.inbox (turn, xid, at, rel, statement, new, boot, began)
@@ -108,6 +109,9 @@ begin
             setting := set_config('lock_timeout', patience, true);
           exception when others then
           end;
+        end if;
+        if array_remove(shown, null) = '{}' and current_setting('unpick.turn', true) is distinct from 'due' then
+          shown[1] := '[]';
         end if;
         for place in 1..coalesce(cardinality(shown), 0) loop
           if shown[place] is not null then

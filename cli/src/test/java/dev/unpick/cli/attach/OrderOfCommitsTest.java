@@ -11,6 +11,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rule is tried on what had been committed, whatever others had written by then. */
 class OrderOfCommitsTest extends WithRules {
+  private static final String CORRECTION = "update items set pence = 120 where sku = 'tea'";
+
+  private static final String READER =
+      "insert into orders values ('a', 'a');"
+          + "insert into lines select 'a', 0, sku, 2, pence from items where sku = 'tea';"
+          + ShopSql.total("a")
+          + ShopSql.bill("a");
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -20,34 +28,58 @@ class OrderOfCommitsTest extends WithRules {
         "savepoint s; update items set pence = 1; rollback to s; update items set pence = 120"
       })
   void anOrderBehindAnOpenCorrectionMetTheAgentsPrice(String correction) throws Exception {
-    orderBehind(correction);
+    orderBehind(correction, "");
     shop.revoke("bot");
     keepAll();
     assertThat(total("a")).isEqualTo("200");
     assertThat(paid()).isEqualTo(Map.of("a", 200L));
   }
 
-  /** Such a correction can take no turn at its commit. */
+  /** Such corrections can take no turn at their commits. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        CORRECTION + "; set transaction read only",
+        "set local session_replication_role = replica;" + CORRECTION
+      })
+  void soDidOneBehindACorrectionThatWasMadeReadOnly_orByAReplica(String correction)
+      throws Exception {
+    anOrderBehindAnOpenCorrectionMetTheAgentsPrice(correction);
+  }
+
+  /** A later transaction has committed, so the order's snapshot lists the correction. */
   @Test
-  void soDidOneBehindACorrectionThatWasMadeReadOnly() throws Exception {
-    orderBehind("update items set pence = 120 where sku = 'tea'; set transaction read only");
+  void soItDidAmongOthers_andAnOrderAfterTheCorrectionMetThat() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    shop.as("test", "begin; set local session_replication_role = replica;" + CORRECTION);
+    orderAndBill("early", "jam");
+    run("web", READER);
+    shop.as("test", "commit");
+    orderAndBill("late", "tea");
+    shop.revoke("bot");
+    keepAll();
+    assertThat(paid()).isEqualTo(Map.of("early", 50L, "a", 200L, "late", 120L));
+  }
+
+  /** Its snapshot is too old to say who is still open. */
+  @Test
+  void soDidARepeatableReadBehindAReplica() throws Exception {
+    orderBehind(
+        "set local session_replication_role = replica;" + CORRECTION,
+        "set transaction isolation level repeatable read;");
     shop.revoke("bot");
     assertThat(listed("items")).anyMatch(it -> it.contains("lines.pence of a"));
     KnownBug.stillBreaks(() -> assertThat(total("a")).isEqualTo("200"));
   }
 
-  private void orderBehind(String correction) throws Exception {
+  private void orderBehind(String correction, String isolation) throws Exception {
     open();
     shop.as("bot", BAD_TEA);
     shop.settle();
-    shop.as("clerk", "begin", correction);
-    run(
-        "web",
-        "insert into orders values ('a', 'a');"
-            + "insert into lines select 'a', 0, sku, 2, pence from items where sku = 'tea';"
-            + ShopSql.total("a")
-            + ShopSql.bill("a"));
-    shop.as("clerk", "commit");
+    shop.as("test", "begin", correction);
+    run("web", isolation + READER);
+    shop.as("test", "commit");
     shop.settle();
     assertThat(paid()).isEqualTo(Map.of("a", 600L));
   }

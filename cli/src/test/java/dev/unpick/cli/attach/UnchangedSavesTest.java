@@ -67,4 +67,22 @@ class UnchangedSavesTest extends WithRules {
     shop.decide("replace", save.findFirst().orElseThrow(), "{\"as\": \"rules\"}");
     assertThat(pence()).isEqualTo("120");
   }
+
+  /** The clerk enters the quantity that the agent had entered, so her gross changes nothing. */
+  @Test
+  void oneThatIsWorkedOutFromARepeatedQuantityIsAskedAbout() throws Exception {
+    shop.admin.script("alter table lines add gross int");
+    install("derive: {lines.gross: qty * items.pence}");
+    String entry = "update lines set qty = 6, gross = 6 * (select pence from items where sku = 'tea')";
+    run("web", order("a", "tea") + "; update lines set gross = 100");
+    shop.as("bot", "begin; %s; %s; commit".formatted(BAD_TEA, entry));
+    shop.as("clerk", entry);
+    shop.revoke("bot");
+    assertThat(groups()).containsKey("+unexplained:shop.lines.gross");
+    assertThat(shop.admin.texts("select gross from lines")).containsExactly("1800");
+
+    var save = shop.asked("wrong-row").stream().filter(it -> it.group().endsWith("lines.gross"));
+    shop.decide("replace", save.findFirst().orElseThrow(), "{\"as\": \"rules\"}");
+    assertThat(shop.admin.texts("select gross from lines")).containsExactly("600");
+  }
 }

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.lab.attach.ShopSql;
 import dev.unpick.model.view.Decision;
 import dev.unpick.postgres.Sql;
-import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sum that lacks a source has no result. It stands, and a person is asked if it may be wrong. */
 final class UnknownSumsTest extends WithRules {
@@ -139,26 +139,59 @@ final class UnknownSumsTest extends WithRules {
     assertThat(total("o1")).isEqualTo("100");
   }
 
-  /** Its undo changes no row, so nothing leads to the sum. */
-  @Test
-  void aLongSumOfAWrongRowThatTheAgentHasPutRightItself() throws Exception {
+  /** Its undo changes no row of that sum. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          update lines set pence = 300 where n = 1 | update lines set pence = 100 where n = 1 | 50300
+          update lines set qty = qty + 1 where ord = 'o1' and n = 1 | update lines set qty = qty - 1 where ord = 'o1' and n = 1 | 50200
+          insert into lines values ('o1', 0, 'tea', 1, 7) | delete from lines where n = 0 | 50107
+          """)
+  void aLongSumOfAWrongRowThatTheAgentHasPutRightItself(String wrong, String right, String total)
+      throws Exception {
     openWithOld(1, 501);
-    shop.as("bot", BAD_LINE);
+    shop.as("bot", wrong);
     shop.as("clerk", TOTAL);
-    shop.as("bot", BAD_LINE.replace("300", "100"));
+    shop.as("bot", right);
     shop.revoke("bot");
-    assertThat(total("o1")).isEqualTo("50300");
-    KnownBug.stillBreaks(() -> assertThat(groups()).isNotEmpty());
+    assertAskedWithNoResult(total);
   }
 
-  /** A replica fires no witness. */
   @Test
-  void aSumOfOldRowsThatWasWrittenAsAReplica() throws Exception {
+  void soIsOneAmongMoreOrdersThanAPartCanName() throws Exception {
+    String many = "insert into orders (id) select 'a' || n from generate_series(1, 2500) n;";
+    open(ShopSql.SCHEMA + CATALOGUE + orders(1, 501) + many, SUM);
+    shop.as("bot", "insert into lines select id, 0, 'tea', 1, 7 from orders order by id");
+    shop.as("clerk", TOTAL + " where id = 'o1'");
+    shop.as("bot", "delete from lines where n = 0");
+    shop.revoke("bot");
+    assertAskedWithNoResult("50107");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "set session_replication_role = replica; %s",
+        "begin; %s; set transaction read only; commit"
+      })
+  void aSumOfOldRowsThatWasWrittenWithNoWitness(String around) throws Exception {
     openWithOld(1, 2);
     shop.as("bot", BAD_LINE);
-    shop.as("test", "set session_replication_role = replica", TOTAL);
+    shop.as("test", around.formatted(TOTAL));
     shop.revoke("bot");
-    String detail = shop.asked("wrong-row").getFirst().detail();
-    KnownBug.stillBreaks(() -> assertThat(detail).contains("cannot be worked out"));
+    assertAskedWithNoResult("400");
+  }
+
+  @Test
+  void aWitnessThatFindsNoRowsLeavesItsSumKnown() throws Exception {
+    open(
+        ShopSql.SCHEMA + CATALOGUE + orders(1, 2),
+        "derive: {orders.total: 'coalesce(sum(lines.pence), 0) * 2'}");
+    shop.as("bot", "delete from lines");
+    shop.as("clerk", "update orders set total = 0");
+    shop.revoke("bot");
+    assertThat(total("o1")).isEqualTo("400");
   }
 }
