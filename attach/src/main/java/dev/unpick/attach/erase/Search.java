@@ -63,6 +63,7 @@ final class Search {
   private final Map<Long, Boolean> moves = new HashMap<>();
 
   private final List<Stay> begun = new ArrayList<>();
+  private Handovers handovers = new Handovers();
   private boolean valuesChanged;
 
   /** The predicate tells the erasure's own commits. */
@@ -101,7 +102,10 @@ final class Search {
     // A cascade's deletes come after their parent's, so the parents are found first.
     do {
       valuesChanged = false;
-      readBack(last, (commit, _) -> findParents(commit));
+      var parents = new ArrayList<Runnable>();
+      readBack(last, (commit, _) -> findHandovers(commit));
+      readBack(last, (commit, _) -> findParents(commit, parents));
+      parents.forEach(Runnable::run);
       if (valuesChanged) {
         changed = true;
         sought.learn(List.of(last));
@@ -112,6 +116,7 @@ final class Search {
     begun.clear();
     keysLeft.clear();
     moves.clear();
+    handovers = new Handovers();
     return changed || valuesChanged;
   }
 
@@ -135,22 +140,41 @@ final class Search {
     reader.read(commit, FormerKeys.in(commit, null));
   }
 
-  private void findParents(Commit commit) {
+  private void findHandovers(Commit commit) {
+    for (int index = commit.edits().size() - 1; index >= 0; index--) {
+      Edit edit = commit.edits().get(index);
+      if (edit.isUpdate()) {
+        continue;
+      }
+      for (Referred value : sought.referredIn(edit.layout(), edit.images().getFirst())) {
+        if (value.isSought() || keysLeft.contains(FormerKeys.hashOf(edit.row()))) {
+          handovers.take(value, Spot.before(commit, index), edit.before() == null);
+        }
+      }
+    }
+  }
+
+  /** Their children are sought only once the handovers of those values are known. */
+  private void findParents(Commit commit, List<Runnable> referrals) {
     for (int index = 0; index < commit.edits().size(); index++) {
       Edit edit = commit.edits().get(index);
       if (edit.after() == null
-          && endsErased(commit, edit)
+          && endsErased(commit, index)
+          && !sought.referredIn(edit.layout(), edit.before()).isEmpty()
           && !keysLeft.contains(FormerKeys.hashOf(edit.row()))) {
-        refer(edit, Spot.before(commit, index));
+        Spot spot = Spot.before(commit, index);
+        referrals.add(() -> refer(edit, spot, spot));
       }
     }
   }
 
   /** An undone delete still ends its row if that has not come back, as when another has its key. */
-  private boolean endsErased(Commit commit, Edit delete) {
+  private boolean endsErased(Commit commit, int index) {
+    Edit delete = commit.edits().get(index);
+    Spot spot = Spot.before(commit, index);
     return isOwn.test(commit)
         || (!commit.isUndo()
-            && sought.has(delete.layout(), delete.before())
+            && sought.has(delete.layout(), delete.before(), it -> handovers.isAnothers(it, spot))
             && !(cancelled.contains(commit.number()) && restored.contains(delete.row())));
   }
 
@@ -211,10 +235,10 @@ final class Search {
       close(edit, Spot.after(commit, index));
     }
     Boolean wentOnErased = moves.isEmpty() ? null : moves.remove(FormerKeys.hashOf(edit.row()));
-    if (wentOnErased != null ? wentOnErased : endsErased(commit, edit)) {
+    if (wentOnErased != null ? wentOnErased : endsErased(commit, index)) {
       Stay later = open.get(edit.row());
       Spot end = later != null ? later.end : Spot.before(commit, index);
-      open.put(edit.row(), new Stay(end, refer(edit, end)));
+      open.put(edit.row(), new Stay(end, refer(edit, Spot.before(commit, index), end)));
       if (later == null) {
         (stands || wentOnErased != null ? unbroken : doubtful).add(edit.row());
       }
@@ -234,10 +258,11 @@ final class Search {
   }
 
   /** Seeks the children of a deleted row from here back. */
-  private List<Referred> refer(Edit delete, Spot spot) {
+  private List<Referred> refer(Edit delete, Spot spot, Spot end) {
     List<Referred> all = sought.referredIn(delete.layout(), delete.before());
     for (Referred referred : all) {
-      referrers.put(referred, spot);
+      referrers.put(referred, end);
+      valuesChanged |= handovers.heldAt(referred, spot);
       valuesChanged |= referred.seek();
     }
     return all;

@@ -7,6 +7,7 @@ import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,10 @@ final class Sought {
     /** Returns whether that is new. */
     boolean seek() {
       return children.values.add(value);
+    }
+
+    boolean isSought() {
+      return children.values.contains(value);
     }
 
     void drop() {
@@ -49,7 +54,15 @@ final class Sought {
   }
 
   boolean has(Layout layout, @Nullable Image row) {
-    return matches.stream().anyMatch(it -> it.has(layout, row));
+    return has(layout, row, _ -> false);
+  }
+
+  boolean has(Layout layout, @Nullable Image row, Predicate<Referred> isAnothers) {
+    return matches.stream()
+        .anyMatch(
+            it ->
+                it.has(layout, row)
+                    && !isAnothers.test(new Referred(it, it.columns.values(layout, row))));
   }
 
   /** The same, in a generation that has ended. No delete follows such a row. */

@@ -26,7 +26,7 @@ public final class Spans {
       return new Spot(commit.number(), 2 * edit + 1);
     }
 
-    boolean isBefore(Spot other) {
+    public boolean isBefore(Spot other) {
       return number < other.number || (number == other.number && place < other.place);
     }
   }

@@ -13,6 +13,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
+import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -97,8 +98,7 @@ final class ErasureReachTest extends OnPostgres {
         "update accounts set mail = 'ann2' where mail = 'ann'",
         "insert into accounts values ('ann', 'other ann')");
     shop.as("bot", "delete from accounts where mail = 'ann'");
-    shop.unpick.startErasing(List.of("shop.accounts"), "ann2");
-    shop.settle();
+    erase("ann2", "accounts");
     undoTheBot();
     assertThat(shop.rows("accounts")).hasSize(3).allMatch(it -> it.contains("other"));
   }
@@ -147,6 +147,18 @@ final class ErasureReachTest extends OnPostgres {
     shop.unpick.startErasing(List.of("shop.customers"), "7");
     shop.settle();
     undoTheBot();
+    assertThat(shop.rows("lines")).containsExactly("(2,2,other)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"begin; %s; commit", "do $$ begin %s; end $$"})
+  void theChildrenOfOneWhoseKeySheTookInTheSameTransactionComeBack(String around) throws Exception {
+    attach(FAMILY.replace("on delete cascade", "on delete cascade on update cascade"));
+    shop.as(
+        "bot", around.formatted("delete from customers where id = 8; update customers set id = 8"));
+    erase("secret", "customers:name");
+    undoTheBot();
+    assertThat(shop.rows("orders")).containsExactly("(2,8,other)");
     assertThat(shop.rows("lines")).containsExactly("(2,2,other)");
   }
 
@@ -304,6 +316,20 @@ final class ErasureReachTest extends OnPostgres {
     erase("secret", "people:name");
     shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
     assertThat(shop.rows("people")).containsExactly("(2,bob)");
+  }
+
+  /** The clerk's move stands, and the agent's undo brings her back under her first key too. */
+  @Test
+  void aCopyThatAnUndoHasLeftUnderAnotherKeyGoesToo() throws Exception {
+    attach(ACCOUNTS);
+    shop.as("bot", "update accounts set mail = 'ann1' where mail = 'ann'");
+    shop.as("clerk", "update accounts set mail = 'ann2' where mail = 'ann1'");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+    shop.unpick.startErasing(List.of("shop.accounts"), "ann2");
+    shop.settle();
+    List<String> streets = shop.admin.texts("select street from accounts");
+    KnownBug.stillBreaks(() -> assertThat(streets).doesNotContain("secret"));
   }
 
   @Test
