@@ -13,13 +13,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Updates rows that may hand unique values to each other. PostgreSQL checks an index row by row, so
- * those go the way that their transactions went, by the same spare values.
+ * those go the way that their transactions went, by the same spare values. If those had none, the
+ * rows pass through made-up ones.
  */
 final class Swaps {
   /** Of a unique and of an exclusion constraint. */
@@ -27,6 +29,21 @@ final class Swaps {
 
   /** The rows are locked meanwhile, and Unpick waits only a minute for an undo. */
   private static final int MOST_STATEMENTS = 4096;
+
+  /**
+   * For each column of a unique index that has a type with room, some values that are seldom used.
+   * Whole numbers are the highest, since checks more often forbid the lowest.
+   */
+  private static final String SPARES =
+      """
+      select attname, array(
+        select case when most is not null then (most - n)::text when atttypid = 'uuid'::regtype then gen_random_uuid()::text else '~' || n end
+        from generate_series(1, ?) n)
+      from pg_attribute left join (values ('int2'::regtype, 32767), ('int4', 2147483647), ('int8', 9223372036854775807)) whole (type, most)
+        on type = atttypid
+      where attrelid = ?::oid and (most is not null or atttypid = any ('{uuid,text,varchar}'::regtype[])) and attgenerated = ''
+        and exists (select from pg_index where indrelid = attrelid and indisunique and attnum = any (indkey))
+      """;
 
   private final Sql sql;
   private final LiveTable table;
@@ -59,9 +76,34 @@ final class Swaps {
     var stages = new ArrayList<>(way.get());
     stages.removeIf(row -> !there.containsKey(layout.nameOf(row)));
     stages.addAll(rows);
-    if (refusalOf(() -> pass(stages, there)) != null) {
+    if (refusalOf(() -> pass(stages, there)) != null
+        && refusalOf(() -> park(rows, actual)) != null) {
       replace(rows, actual);
     }
+  }
+
+  private void park(List<Image> rows, Map<RowName, Image> actual) throws SQLException {
+    var parked = new HashMap<RowName, Image>();
+    rows.stream()
+        .map(layout::nameOf)
+        .forEach(name -> parked.put(name, requireNonNull(actual.get(name)).copy()));
+    sql.forEach(
+        SPARES,
+        column -> {
+          int slot = requireNonNull(layout.cells(List.of(column.getString(1)))).getFirst().slot();
+          List<String> spares = Sql.texts(column, 2);
+          int used = 0;
+          for (Image row : rows) {
+            Image spare = requireNonNull(parked.get(layout.nameOf(row)));
+            if (!Objects.equals(row.get(slot), spare.get(slot))) {
+              spare.set(slot, spares.get(used++));
+            }
+          }
+        },
+        rows.size(),
+        layout.rel());
+    table.update(List.copyOf(parked.values()), actual);
+    table.update(rows, parked);
   }
 
   /** Leaps to the last of some stages, or else by way of the middle one. */

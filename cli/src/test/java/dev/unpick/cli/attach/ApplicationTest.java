@@ -77,6 +77,23 @@ class ApplicationTest extends OnPostgres {
     assertThat(shop.faults()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"int check (seat > 0)", "smallint", "bigint", "text", "varchar(3)"})
+  void norDoesOneWhoseTransactionUsedNoSpareValue(String type) throws Exception {
+    attach(
+        "create table guests (id int primary key, room int, seat %s not null, unique (room, seat));"
+                .formatted(type)
+            + "insert into guests values (1, 1, '1'), (2, 1, '2'), (3, 1, '3')");
+    List<String> right = shop.rows("guests");
+    shop.as(
+        "bot",
+        "begin; delete from guests; insert into guests values (1, 1, '2'), (2, 1, '3'), (3, 1, '1'); commit");
+    shop.as("clerk", "begin", "insert into guests values (4, 2, '1')");
+    shop.revoke("bot");
+    assertThat(shop.rows("guests")).isEqualTo(right);
+    assertThat(shop.faults()).isEmpty();
+  }
+
   @Test
   void aSwapWithNoValueToSpareWaitsForTheTablesWriters() throws Exception {
     attach(
