@@ -13,7 +13,8 @@ With quantities of only 1 or 2, which makes it common:
 
 | The answer to that group | Nights |
 |---|---|
-NIGHTS
+| `keep` | One of two had three kinds of difference: a line, its order and its customer |
+| `{"as": "rules"}` | All three were right. Two of them had that decision |
 
 **The difference in the check.** Its `keep_all` should answer that group with `decision replace --input '{"as": "rules"}'`.
 

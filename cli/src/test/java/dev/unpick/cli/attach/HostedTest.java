@@ -10,6 +10,7 @@ import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Sessions;
 import dev.unpick.attach.setup.Survey;
 import dev.unpick.postgres.Sql;
+import dev.unpick.testsupport.KnownBug;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
@@ -209,5 +210,20 @@ class HostedTest extends OnPostgres {
         "pool", "begin; set local unpick.principal = 'a'; insert into outbox values ('a'); end");
     shop.as("clerk", "insert into outbox values ('b')");
     assertThat(shop.rows("outbox")).containsExactly("(a)", "(b)");
+  }
+
+  /** The installation's role can put no trigger on it. */
+  @Test
+  void aRevokedRoleCannotWriteToATableThatAnotherOwnerMakesLater() throws Exception {
+    attachAsOwner(ITEMS);
+    shop.revoke("bot");
+    shop.admin.script(
+        "set role %s_other; create table theirs (id int); grant all on theirs to public; reset role"
+            .formatted(dba));
+    shop.settle();
+    KnownBug.stillBreaks(
+        () ->
+            assertThatThrownBy(() -> shop.as("bot", "insert into theirs values (1)"))
+                .hasMessageContaining("is revoked"));
   }
 }

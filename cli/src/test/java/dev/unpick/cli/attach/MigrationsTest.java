@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.postgres.Sql;
+import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -235,5 +236,17 @@ class MigrationsTest extends OnPostgres {
     shop.revoke("bot");
     assertThat(shop.rows("log")).hasSize(2);
     assertThat(shop.refusals()).hasSize(1);
+  }
+
+  @Test
+  void aRowThatHasMissedABackfillComesBackWithIt_orIsAskedAbout() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", "delete from items where id = 1");
+    shop.admin.script("alter table items add label text");
+    shop.as("clerk", "update items set label = upper(note)");
+    shop.revoke("bot");
+    boolean isAsked = !shop.refusals().isEmpty() || !shop.asked("wrong-row").isEmpty();
+    List<String> labels = shop.admin.texts("select concat(label) from items where id = 1");
+    KnownBug.stillBreaks(() -> assertThat(isAsked || labels.contains("TEA")).isTrue());
   }
 }

@@ -3,6 +3,7 @@ package dev.unpick.cli.attach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.testsupport.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,5 +105,17 @@ class NamesTest extends OnPostgres {
 
     shop.sendRefused();
     assertThat(shop.rows("items")).hasSize(2);
+  }
+
+  /** The trigger fires when the statement has ended. */
+  @Test
+  void soIsOneWhoseStatementChangesItsNameFromRowToRow() throws Exception {
+    attach(ITEMS);
+    shop.as(
+        "pool",
+        "update items set stock = 0 where set_config('unpick.principal', case id when 1 then 'clerk' else 'bot' end, true) <> ''");
+    shop.revoke("bot");
+    var rows = shop.rows("items");
+    KnownBug.stillBreaks(() -> assertThat(rows).contains("(1,2.50,0,tea)"));
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.lab.attach.ShopSql;
 import dev.unpick.model.view.Decision;
 import dev.unpick.postgres.Sql;
+import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -193,5 +194,16 @@ final class UnknownSumsTest extends WithRules {
     shop.as("clerk", "update orders set total = 0");
     shop.revoke("bot");
     assertThat(total("o1")).isEqualTo("400");
+  }
+
+  /** Its witness reads nothing, since that could make a transaction fail. */
+  @Test
+  void aSerializableSumOfOldRowsIsRepaired() throws Exception {
+    openWithOld(1, 2);
+    shop.as("bot", BAD_LINE);
+    shop.as("clerk", "begin isolation level serializable; %s; commit".formatted(TOTAL));
+    shop.revoke("bot");
+    assertThat(groups()).containsOnlyKeys("+unexplained:shop.orders.total");
+    KnownBug.stillBreaks(() -> assertThat(total("o1")).isEqualTo("200"));
   }
 }
