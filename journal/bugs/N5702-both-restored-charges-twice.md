@@ -5,5 +5,5 @@
 - **Cause:** A new reader took the inbox for unread. That holds only if the database has not gone back, which a cluster that is further back cannot see.
 - **Fix:** A restore or a failover starts another server. If the reader changes while the inbox has an entry from an earlier start, all of the inbox may have been read. `attach remove` lists it so too.
 - **It costs** decisions about bills that were never sent, if PostgreSQL only restarted.
-- **It leaves** a dump that is loaded into the same running server, and a backup from before the first adapter that a new cluster takes over. Neither was run.
+- **It left** three more ways back, which [N6010](N6010-prepared-bill-is-charged-twice.md) has.
 - **Test:** `RereadingTest.aBillInARestoredDatabasesInboxIsAskedAbout`.

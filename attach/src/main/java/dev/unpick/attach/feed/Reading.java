@@ -3,6 +3,7 @@ package dev.unpick.attach.feed;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.attach.journal.Commit;
+import dev.unpick.attach.journal.Inbox;
 import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Layouts;
 import dev.unpick.attach.journal.Packer;
@@ -11,6 +12,9 @@ import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.CommandFailure;
 import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -20,23 +24,22 @@ import java.util.function.Function;
  */
 public final class Reading {
   /**
-   * The last number that readers before {@code next} may have read, or the largest number if that
-   * includes the inbox. Only an entry that this run of the server wrote proves that it is unread:
-   * an older one may have come back with a restore or a failover.
+   * The last number that earlier readers may have read, or the largest number if that includes the
+   * inbox. Only an entry that this run of the server wrote in this inbox proves that it is unread:
+   * another may have come back with a restore or a failover.
    */
   private static final String MAY_HAVE_BEEN_READ =
       """
-      case when (reading.claim is not null or next.history <> 0)
-          and exists (select from unpick.waiting where boot is distinct from pg_postmaster_start_time())
+      case when exists (select from unpick.waiting where boot is distinct from pg_postmaster_start_time() or home <> %s)
         then %s else (select coalesce(max(last), 0) from unpick.journal) end
       """
-          .formatted(Long.MAX_VALUE);
+          .formatted(Inbox.HOME, Long.MAX_VALUE);
 
   /** Says how {@code unpick.reading} changes when another reader comes. */
   private static final String HAND_OVER =
       """
       update unpick.reading set claim = next.claim, history = next.history, recorded = next.recorded,
-        shared_through = %s, undone_through = null,
+        shared_through = %s, shared_xids = ?::bigint[], undone_through = null,
         undone_after = case when undone_through <= next.recorded then next.reached else least(undone_after, next.reached) end
       from (values (?::bigint, ?::bigint, ?::bigint, ?::bigint)) next (claim, history, recorded, reached)
       where (reading.claim, reading.history) is distinct from (next.claim, next.history) or reading.recorded > next.recorded
@@ -48,6 +51,10 @@ public final class Reading {
   private final Function<Sync, Synced> partition;
   private final Synced start;
   private final long sharedThrough;
+
+  /** A prepared transaction's entries are not seen until it commits, which it may do again. */
+  private final Set<Integer> sharedXids = new HashSet<>();
+
   private final long undoneAfter;
   private final long undoneThrough;
   private long recorded;
@@ -65,7 +72,10 @@ public final class Reading {
     start = partition.apply(Sync.starting(journal));
     recorded = start.number();
     long reached = start.reached() == null ? 0 : requireNonNull(start.reached()).number();
-    sql.run(HAND_OVER, start.claim(), start.history(), recorded, reached);
+    // One that commits between these two statements is seen by both.
+    List<String> prepared =
+        sql.texts("select transaction from pg_prepared_xacts where database = current_database()");
+    sql.run(HAND_OVER, prepared, start.claim(), start.history(), recorded, reached);
     if (sql.number("select count(*) from unpick.reading where undone_through is null") > 0) {
       // The earlier reader's last undos may still be in the inbox.
       long packed = packer.pack();
@@ -74,7 +84,14 @@ public final class Reading {
           packed,
           packed);
     }
+    if (sql.number("select count(*) from unpick.reading where home <> " + Inbox.HOME) > 0) {
+      var _ = packer.pack();
+      sql.run("update unpick.reading set home = " + Inbox.HOME);
+    }
     sharedThrough = sharedThrough(sql);
+    sql.forEach(
+        "select unnest(shared_xids) from unpick.reading",
+        row -> sharedXids.add((int) row.getLong(1)));
     undoneAfter = sql.number("select undone_after from unpick.reading");
     undoneThrough = sql.number("select undone_through from unpick.reading");
   }
@@ -114,10 +131,7 @@ public final class Reading {
             cluster.numberIn(journal));
     return same > 0
         ? sharedThrough(sql)
-        : sql.number(
-            "select %s from unpick.reading, (values (?::bigint)) next (history)"
-                .formatted(MAY_HAVE_BEEN_READ),
-            cluster.history());
+        : sql.number("select %s from unpick.reading".formatted(MAY_HAVE_BEEN_READ));
   }
 
   /**
@@ -144,7 +158,7 @@ public final class Reading {
   boolean isAgain(Commit commit) {
     return commit.isUndo()
         ? commit.number() > undoneAfter && commit.number() <= undoneThrough
-        : commit.number() <= sharedThrough;
+        : commit.number() <= sharedThrough || sharedXids.contains((int) commit.xid());
   }
 
   /** Stores how far the partition is, which shows a loss that the partition has not noticed. */

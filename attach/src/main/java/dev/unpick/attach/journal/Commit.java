@@ -16,8 +16,8 @@ import java.util.List;
  * @param unreadable a table of which it changed a row that could not be read, or empty
  * @param visibleMicros for an undo, a time by which it had been committed. 0 if that is not known
  * @param triggered the generations of the tables that only its triggers changed
- * @param seen the rows that its {@linkplain Witness witnesses} showed. For an undo, the keys of
- *     the rows under whose sums it has taken work back
+ * @param seen the rows that its {@linkplain Witness witnesses} showed. For an undo, the keys of the
+ *     rows under whose sums it has taken work back
  */
 public record Commit(
     long number,

@@ -24,6 +24,10 @@ public final class Inbox {
       "turn, at, boot, began, rel, old_tuple, new_tuple, shares_key, by_trigger, role, label,"
           + " receipts, path, statement, old, new, abridged";
 
+  /** An expression that has another value where a dump has been loaded, or in a template's copy. */
+  public static final String HOME =
+      "pg_catalog.pg_relation_filepath('unpick.installation'::text::regclass)";
+
   /** A larger entry is fetched by itself, so that a page of entries has a bounded size. */
   private static final int PAGED_BYTES = 16 << 10;
 

@@ -222,6 +222,7 @@ public record Installation(
         .replace("${ENTRY}", Inbox.COLUMNS)
         .replace("${MOST_CHILDREN}", Integer.toString(Rule.MOST_CHILDREN))
         .replace("${READING}", resource("reading.sql").strip())
+        .replace("${HOME}", Inbox.HOME)
         .replace("${MOST_SENT}", Integer.toString(Sending.MOST_CHARS))
         .replace("${PINNED}", PINNED)
         .replace("${TRUNCATERS}", resource("truncaters.sql").strip())

@@ -87,7 +87,8 @@ class ApplicationTest extends OnPostgres {
     List<String> right = shop.rows("guests");
     shop.as(
         "bot",
-        "begin; delete from guests; insert into guests values (1, 1, '2'), (2, 1, '3'), (3, 1, '1'); commit");
+        "begin; delete from guests; insert into guests values (1, 1, '2'), (2, 1, '3'), (3, 1,"
+            + " '1'); commit");
     shop.as("clerk", "begin", "insert into guests values (4, 2, '1')");
     shop.revoke("bot");
     assertThat(shop.rows("guests")).isEqualTo(right);

@@ -113,7 +113,8 @@ class NamesTest extends OnPostgres {
     attach(ITEMS);
     shop.as(
         "pool",
-        "update items set stock = 0 where set_config('unpick.principal', case id when 1 then 'clerk' else 'bot' end, true) <> ''");
+        "update items set stock = 0 where set_config('unpick.principal', case id when 1 then"
+            + " 'clerk' else 'bot' end, true) <> ''");
     shop.revoke("bot");
     var rows = shop.rows("items");
     KnownBug.stillBreaks(() -> assertThat(rows).contains("(1,2.50,0,tea)"));

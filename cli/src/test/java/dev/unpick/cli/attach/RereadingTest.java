@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.lab.attach.Billing;
+import dev.unpick.lab.attach.ShopSql;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.testkit.Group;
 import java.sql.SQLException;
@@ -126,6 +127,38 @@ class RereadingTest extends WithRules {
     assertThat(chargesAskedAbout()).isOne();
     assertThat(paid())
         .isEqualTo(takenOver ? Map.of("later", 50L) : Map.of("read", 50L, "later", 50L));
+  }
+
+  /** The earlier cluster may have charged it, in a time that the database has lost since. */
+  @Test
+  void soIsOneThatIsPreparedAndCommitsLater() throws Exception {
+    run("web", order("held", "jam"));
+    shop.settle();
+    shop.as("clerk", "begin", ShopSql.bill("held"), "prepare transaction 'held'");
+    takeOver();
+    shop.restartAdapter();
+    shop.as("clerk", "commit prepared 'held'");
+    orderAndBill("later", "jam");
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("later", 50L));
+    assertThat(chargesAskedAbout()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneInACopyOnTheSameServer(boolean isFromBeforeAnyAdapter) throws Exception {
+    orderAndBill("copied", "jam");
+    // Simulated clusters start at the same time, and so have the same claim.
+    shop.admin.run(
+        "update unpick.reading set claim = " + (isFromBeforeAnyAdapter ? "null" : "claim - 1"));
+    // A dump that is loaded gives it another file too.
+    shop.admin.script("vacuum full unpick.installation");
+    takeOver();
+    assertThat(paid()).isEmpty();
+    orderAndBill("later", "jam");
+    takeOver();
+    assertThat(paid()).isEqualTo(Map.of("later", 50L));
+    assertThat(chargesAskedAbout()).isOne();
   }
 
   @Test

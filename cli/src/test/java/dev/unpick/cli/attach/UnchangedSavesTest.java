@@ -73,7 +73,8 @@ class UnchangedSavesTest extends WithRules {
   void oneThatIsWorkedOutFromARepeatedQuantityIsAskedAbout() throws Exception {
     shop.admin.script("alter table lines add gross int");
     install("derive: {lines.gross: qty * items.pence}");
-    String entry = "update lines set qty = 6, gross = 6 * (select pence from items where sku = 'tea')";
+    String entry =
+        "update lines set qty = 6, gross = 6 * (select pence from items where sku = 'tea')";
     run("web", order("a", "tea") + "; update lines set gross = 100");
     shop.as("bot", "begin; %s; %s; commit".formatted(BAD_TEA, entry));
     shop.as("clerk", entry);

@@ -60,7 +60,8 @@ public final class TestPostgres {
   void start() throws IOException, InterruptedException {
     // Without a synchronous commit, a crash takes back some transactions that were acknowledged.
     String options =
-        "-p %d -h 127.0.0.1 -k '' -F -l -c synchronous_commit=off %s".formatted(port, settings);
+        "-p %d -h 127.0.0.1 -k '' -F -l -c synchronous_commit=off -c max_prepared_transactions=2 %s"
+            .formatted(port, settings);
     Programs.run(
         programs.command("pg_ctl", "start", "-D", folder, "-l", folder + "/log", "-o", options));
   }
