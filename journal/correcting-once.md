@@ -10,7 +10,7 @@ Another was mailed "refunded 500" while the provider had refused the reversal. B
 | Search backwards from each effect (argued) | It passes every unchanged ancestor, once for each effect, and cannot say what money a decision hides. |
 | Search forwards from what is open, and store nothing (**chosen**) | The work follows the open decisions, and is none without them. To the engine it is a query. A new leader, a resume or a restore only causes another search. |
 
-The coordinator passes leads between partitions (`core.dependents`). It searches from actions in doubt when a repair is done, and from unfinished steps when its corrections are due or a step ends.
+The search is [stored now](stored-reviews.md), and its leads go from partition to partition (`core.dependents`). It searches from actions in doubt when a repair is done, and from unfinished steps when its corrections are due or a step ends.
 
 ## What had to be added
 

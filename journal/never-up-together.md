@@ -33,4 +33,4 @@ A new leader does not believe a silent peer's report of its packets, so it now b
 - A partition leaves at most 4 MiB or 4,096 packets in a turn, and the depot holds 16 MiB. A longer backlog takes more turns, and so does a new leader of the coordinator.
 - Two partitions must meet once after either has lost something that the other had heard.
 - A look-up is not relayed, since its answer must be fresh. Nor is an `into` posting, which is a request. Those wait until both are up, with or without a repair.
-- Nor is the outbox's link, which stays within one service.
+- The outbox's link and reviews' leads were left out at first, and [are carried now](stored-reviews.md#the-relay).

@@ -14,7 +14,7 @@ Corrections had the same mistake: they were released only at a moment with no re
 **What is left.**
 - Follow-ups that are made at one moment for one approval are one repair, and wait together. A partition's later ones wait for its first.
 - Only 16 repairs can overtake a follow-up that waits.
-- Corrections still wait while follow-ups never pause, or while effects wait for decisions and every review takes longer than the gap between repairs. That needs partitions to report their awaited results by epoch.
+- Corrections still waited while follow-ups never paused, or reviews outlasted the gap between repairs. That was [mended later](../stored-reviews.md#releasing-corrections).
 - History expires, and a repair is shown as settled, only at a moment with no repair.
 
 **Tests.** `FollowUpsGetTheirTurnTest`.

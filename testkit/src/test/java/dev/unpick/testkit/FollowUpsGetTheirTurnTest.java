@@ -130,6 +130,58 @@ final class FollowUpsGetTheirTurnTest {
   }
 
   @Test
+  void orThoughLaterRepairsAlwaysHaveAFollowUpToCome() {
+    unpick.as("bot").call(TELL, new Parcel("ann"));
+    int agents = 80;
+    for (int agent = 0; agent < agents; agent++) {
+      unpick.as("bot" + agent).call(south.ship, new Parcel("p" + agent));
+    }
+    unpick.as("bot").call(south.ship, new Parcel("own"));
+
+    unpick.startRevoking("bot");
+    for (int agent = 0; agent < agents && unpick.receivers().sent(MAIL).size() < 2; agent++) {
+      unpick.startRevoking("bot" + agent);
+      run(200);
+    }
+
+    assertThat(unpick.receivers().sent(MAIL)).endsWith(new Parcel("sorry"));
+    assertThat(unpick.exists(south.shipped, "own")).as("its own follow-up came first").isFalse();
+  }
+
+  /** Nor does any leader of the coordinator last for ten seconds. */
+  @Test
+  void orThoughNoCoordinatorHearsEveryService() {
+    unpick.as("bot").call(TELL, new Parcel("ann"));
+    Group one = cluster.partitionOf("north", "p");
+    Group other = cluster.partitionOf("south", "p");
+    other.stop(0);
+
+    unpick.startRevoking("bot");
+    for (int turn = 0; turn < 8; turn++) {
+      run(4000);
+      (turn % 2 == 0 ? one : other).stop(0);
+      cluster.coordinator().restart();
+      (turn % 2 == 0 ? other : one).start();
+    }
+
+    assertThat(unpick.receivers().sent(MAIL)).endsWith(new Parcel("sorry"));
+  }
+
+  @Test
+  void orThoughAServiceStaysAwayAndNoCoordinatorLasts() {
+    ActionId mail = unpick.as("clerk").call(TELL, new Parcel("ann")).action();
+    cluster.partitionOf("north", "p").stop(0);
+
+    undo(mail);
+    for (int turn = 0; turn < 8; turn++) {
+      cluster.coordinator().restart();
+      run(5000);
+    }
+
+    assertThat(unpick.receivers().sent(MAIL)).endsWith(new Parcel("sorry"));
+  }
+
+  @Test
   void aFollowUpThatWaitsForAnAbsentServiceHoldsUpNoOtherPartitions() {
     ActionId far = unpick.as("clerk").call(north.ship, new Parcel("p")).action();
     ActionId near = unpick.as("clerk").call(south.ship, new Parcel("p")).action();

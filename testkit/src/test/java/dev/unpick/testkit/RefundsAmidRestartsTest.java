@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -12,12 +13,15 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repair ends while partitions take turns to be down. So should its refunds. */
 final class RefundsAmidRestartsTest {
@@ -34,6 +38,7 @@ final class RefundsAmidRestartsTest {
     final Field<Long> price;
     final Field<Long> note;
     final Endpoint<At> sell;
+    final Endpoint<At> sellWithNotes;
     final Endpoint<At> copy;
     final EffectKind<Charge> charge;
 
@@ -43,6 +48,7 @@ final class RefundsAmidRestartsTest {
       price = items.integer("price");
       note = items.integer("note");
       sell = new Endpoint<>(name, "sell", At.class, "key");
+      sellWithNotes = new Endpoint<>(name, "sellWithNotes", At.class, "key");
       copy = new Endpoint<>(name, "copy", At.class, "key");
       charge =
           EffectKind.through("bank", name, Charge.class)
@@ -55,12 +61,19 @@ final class RefundsAmidRestartsTest {
           .tables(items)
           .effect(charge)
           .handler(Handler.of(sell, 1, this::sell))
+          .handler(Handler.of(sellWithNotes, 1, this::sellWithNotes))
           .handler(Handler.of(copy, 1, (it, in) -> copy(it, in, other)))
           .build();
     }
 
     private void sell(Context context, At in) {
       context.effect("pay", charge, in.key, new Charge(context.row(items, in.key).get(price)));
+    }
+
+    private void sellWithNotes(Context context, At in) {
+      long extra = context.row(items, in.key + "/notes").get(note);
+      var sum = new Charge(context.row(items, in.key).get(price) + extra);
+      context.effect("pay", charge, in.key + " with notes", sum);
     }
 
     private void copy(Context context, At in, Shop other) {
@@ -96,22 +109,20 @@ final class RefundsAmidRestartsTest {
   }
 
   private void revokeInTurns(Group one, Group other) {
+    revokeInTurns(one, other, TURN, TURNS, _ -> {});
+  }
+
+  private void revokeInTurns(
+      Group one, Group other, Duration length, int turns, IntConsumer beforeTurn) {
     other.stop(0);
     RepairView repair = unpick.startRevoking("bot");
-    for (int turn = 0; turn < TURNS; turn++) {
-      cluster.timeline().runFor(TURN);
+    for (int turn = 0; turn < turns; turn++) {
+      beforeTurn.accept(turn);
+      cluster.timeline().runFor(length);
       (turn % 2 == 0 ? one : other).stop(0);
       (turn % 2 == 0 ? other : one).start();
     }
     assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
-  }
-
-  /** The demand is met once all are up for long enough. */
-  private void assertOnlyOnceItIsCalm(Runnable demand) {
-    KnownBug.stillBreaks(demand::run);
-    cluster.groups().forEach(Group::start);
-    cluster.timeline().runFor(Duration.ofSeconds(30));
-    demand.run();
   }
 
   /** N4002. */
@@ -130,7 +141,7 @@ final class RefundsAmidRestartsTest {
 
     revokeInTurns(both.getFirst(), both.getLast());
 
-    assertOnlyOnceItIsCalm(() -> assertThat(paid(east)).isEqualTo(200));
+    assertThat(paid(east)).isEqualTo(200);
   }
 
   /** N4008. */
@@ -144,6 +155,62 @@ final class RefundsAmidRestartsTest {
     revokeInTurns(cluster.partitionOf("east", "tea"), cluster.partitionOf("west", "tea"));
 
     assertThat(List.of(paid(east), paid(west))).containsOnly(100L);
+  }
+
+  /**
+   * The search must go from west to east and back. A turn of 40 s counts as an outage, in which a
+   * review has a partial outcome.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40})
+  void norNeedTwoServicesThatADecisionLeadsThrough(int seconds) {
+    overcharge(west, "tea");
+    putANoteInDoubt(west);
+    overcharge(east, "tea");
+    unpick.as("ann").insert(east.items, "tea/notes", Map.of());
+    unpick.as("ann").call(east.copy, new At("tea"));
+    unpick.as("ann").call(west.copy, new At("tea"));
+    unpick.as("till").call(east.sellWithNotes, new At("tea"));
+
+    revokeInTurns(
+        cluster.partitionOf("east", "tea"),
+        cluster.partitionOf("west", "tea"),
+        Duration.ofSeconds(seconds),
+        2 * TURNS,
+        turn -> {
+          if (turn % 4 == 3) {
+            cluster.coordinator().restart();
+          }
+        });
+
+    assertThat(paid(west)).isEqualTo(100);
+    assertThat(paid(east)).as("only the sale that rests on the note waits").isEqualTo(100 + 902);
+  }
+
+  @Test
+  void aNewLeaderGoesByTheReviewThatTheLastHad() {
+    overcharge(west, "tea");
+    putANoteInDoubt(west);
+    unpick.as("till").call(west.sellWithNotes, new At("tea"));
+    unpick.revoke("bot");
+    var pages = new AtomicInteger();
+    cluster.onCommit(
+        (_, batch) ->
+            batch.puts().stream()
+                .filter(put -> put.space() == Spaces.SEARCH_OF_DECISIONS)
+                .forEach(_ -> pages.incrementAndGet()));
+
+    cluster.groups().forEach(Group::restart);
+    cluster.timeline().runFor(Duration.ofSeconds(10));
+
+    assertThat(pages).hasValue(0);
+    assertThat(paid(west)).isEqualTo(100 + 901);
+    assertThat(
+            cluster
+                .partitionOf("west", "tea")
+                .store()
+                .scan(Spaces.SEARCH_OF_DECISIONS, new byte[0], null, 1))
+        .isEmpty();
   }
 
   /** N4509. Each of the 300 hops of the search takes a message. */

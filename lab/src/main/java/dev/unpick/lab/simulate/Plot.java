@@ -27,6 +27,7 @@ record Plot(
     PrivacyDesk privacy,
     Repairs repairs,
     OutagesHoldUpLittle promptness,
+    WorkAfterRepairsGoesOn aftermath,
     Runnable inboxClearer) {
   /** How long after healing every repair must be done and every client answered. */
   private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -41,6 +42,14 @@ record Plot(
 
   private static final int OVERTAKING_MICROS = 2_000_000;
   private static final int MOST_RESTARTS = 8;
+
+  /**
+   * The work after a repair has this many restarts of services for each step, and so many seconds.
+   */
+  private static final int RESTARTS_PER_STEP = 12;
+
+  private static final Duration TIME_PER_STEP = Duration.ofSeconds(30);
+  private static final int STEPS_AFTER_REPAIRS = 3;
 
   /** Afterwards the groups that went back are about to return. */
   void goBackAmidAStorm(long micros) {
@@ -110,7 +119,27 @@ record Plot(
       rage(micros);
     }
     letOnlyRestartsGoOn(MOST_RESTARTS);
+    // After a loss two partitions must meet, and an outbox that lacks its code does nothing.
+    for (int step = 0;
+        step < STEPS_AFTER_REPAIRS && !goesBack && !rollout.hasEverLostARelease();
+        step++) {
+      aftermath.watch(this::orderAmidRestartsUntil);
+    }
     restarts.stop();
+  }
+
+  /** An order comes with every other restart of a service. */
+  private void orderAmidRestartsUntil(BooleanSupplier done) {
+    long end = cluster.timeline().now() + TimeUnit.MICROSECONDS.convert(TIME_PER_STEP);
+    for (int turn = 0;
+        !done.getAsBoolean() && (turn < RESTARTS_PER_STEP || cluster.timeline().now() < end);
+        turn++) {
+      if (turn % 2 == 0) {
+        operator.giveAnyOrder();
+      }
+      int next = restarts.ofServices() + 1;
+      await(() -> restarts.ofServices() >= next);
+    }
   }
 
   /** Until no repair is open, or so many more services have gone down. */

@@ -32,6 +32,9 @@ final class ReviewsEnd {
   /** By link, when a partition last stored some of the search. */
   private final Map<Long, Long> movedAt = new HashMap<>();
 
+  /** By link, when one first did. */
+  private final Map<Long, Long> begunAt = new HashMap<>();
+
   ReviewsEnd(Timeline timeline) {
     this.timeline = timeline;
   }
@@ -53,9 +56,18 @@ final class ReviewsEnd {
               kind == Review.Kind.STEPS ? Spaces.SEARCH_OF_STEPS : Spaces.SEARCH_OF_DECISIONS;
           if (batch.puts().stream()
               .anyMatch(put -> put.space() == space && put.key()[0] == Tables.Search.PAGES)) {
+            begunAt.putIfAbsent(link, timeline.now());
             movedAt.put(link, timeline.now());
           }
         });
+  }
+
+  /** The most time, after some moment, from the first to the last step of one review. */
+  long longestSince(long micros) {
+    return movedAt.entrySet().stream()
+        .mapToLong(it -> it.getValue() - Math.max(micros, begunAt.getOrDefault(it.getKey(), 0L)))
+        .max()
+        .orElse(0);
   }
 
   /** Runs until those that are under way now take no more steps. */

@@ -205,6 +205,7 @@ final class Simulation {
             privacy,
             repairs,
             promptness,
+            new WorkAfterRepairsGoesOn(cluster, repairs, reviews),
             this::clearInbox);
     cluster.setConditions(weather);
     cluster.setReceiver(

@@ -292,8 +292,8 @@ public final class Coordinator implements Machine {
     } else if (frame instanceof Frame.Recall page) {
       reportValidator.take(from, Lineage.Recall.CODEC.decode(page.bytes()), now);
       schedule();
-    } else if (frame instanceof Frame.Relayed(RelayMessage.Carried parcel)) {
-      relayStore.take(from, parcel);
+    } else if (frame instanceof Frame.Relayed(RelayMessage message)) {
+      relayStore.take(from, message);
     } else if (frame instanceof Frame.Review review) {
       maintenance.receive(from, ReviewMessage.CODEC.decode(review.bytes()), now);
       news = true;
@@ -398,15 +398,11 @@ public final class Coordinator implements Machine {
     moments.tick(now);
     reports.enlist();
     directiveSender.direct(repairStore, courses, topology.deployment(), now);
-    if (courses.isEmpty()) {
-      relayStore.clear();
-    } else {
-      relayStore.run(
-          reports.partitions(),
-          reports::peersOf,
-          partition -> reports.isSilent(partition, now),
-          now);
-    }
+    relayStore.run(
+        courses.isEmpty() ? List.of() : reports.partitions(),
+        reports::peersOf,
+        partition -> reports.isSilent(partition, now),
+        now);
   }
 
   private void settleResumed() {

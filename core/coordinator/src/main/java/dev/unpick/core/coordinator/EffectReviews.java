@@ -151,9 +151,13 @@ final class EffectReviews {
     }
     for (int partition : wanting) {
       if (isUntold(partition)) {
-        briefIfDue(partition, Request.NOTHING, ASK_AGAIN_MICROS, now);
+        briefIfDue(partition, Request.NOTHING, patienceWith(wanting), now);
       }
     }
+  }
+
+  private static long patienceWith(List<Integer> partitions) {
+    return Math.max(ASK_AGAIN_MICROS, partitions.size() * ASK_AGAIN_MICROS_PER_PARTITION);
   }
 
   private void forgetAfterALoss() {
@@ -296,7 +300,7 @@ final class EffectReviews {
     } else if (Math.abs(now - polledAt) >= POLL_MICROS) {
       polledAt = now;
       List<Integer> awaited = present(counts.awaited());
-      long patience = Math.max(ASK_AGAIN_MICROS, awaited.size() * ASK_AGAIN_MICROS_PER_PARTITION);
+      long patience = patienceWith(awaited);
       if (!hasHeardEnough || !doWithoutTheAbsent(now)) {
         awaited.forEach(partition -> briefIfDue(partition, Request.COUNT, patience, now));
       }
@@ -342,7 +346,7 @@ final class EffectReviews {
     // A step's search also climbs to callers, which no survey follows.
     boolean isSurveyed = kind == Review.Kind.DECISIONS;
     List<Integer> unasked = isSurveyed ? present(survey.unanswered()) : List.of();
-    unasked.forEach(partition -> briefIfDue(partition, Request.SURVEY, ASK_AGAIN_MICROS, now));
+    unasked.forEach(partition -> briefIfDue(partition, Request.SURVEY, patienceWith(unasked), now));
     if (isSurveyed) {
       absent.addAll(survey.unanswered());
     }

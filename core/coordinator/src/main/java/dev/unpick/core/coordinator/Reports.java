@@ -299,7 +299,7 @@ final class Reports {
         callees.put(partition, report.callees());
       }
       // The next leader's reviews go by that, if the partition is down by then.
-      if (last != null && !report.reviews().hasSameSources(last.reviews())) {
+      if (last == null || !report.reviews().hasSameSources(last.reviews())) {
         stored.put(partition, report);
       }
       if (report.drafts().stream().anyMatch(Report.Progress::isPromise)) {

@@ -125,7 +125,7 @@ final class BusyPartition {
         0,
         List.of(),
         List.of(),
-        new ReviewStatus(0, NO_REVIEW, NO_REVIEW, 0),
+        new ReviewStatus(0, NO_REVIEW, NO_REVIEW, 0, 0),
         null,
         null,
         Map.of(),

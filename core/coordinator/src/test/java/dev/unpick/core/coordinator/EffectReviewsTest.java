@@ -202,7 +202,7 @@ class EffectReviewsTest {
   /** Every partition says which review it goes by. */
   private static void report(Reports reports, Version review, long now) {
     var part = new ReviewStatus.Part(true, review);
-    var status = new ReviewStatus(0, part, part, 0);
+    var status = new ReviewStatus(0, part, part, 0, 0);
     var report =
         new Report(
             new Version(1, 1 + review.count()),

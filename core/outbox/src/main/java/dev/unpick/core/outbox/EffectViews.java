@@ -21,10 +21,22 @@ public final class EffectViews {
   private final Sampler sampler;
   private final Family family;
   private final Lanes lanes;
+  private final Rounds rounds;
+
+  /** An effect of an epoch that is done, which waits for nothing but the work after that epoch. */
+  public record Pause(EffectId effect, long epoch, Reason reason) {
+    /** That work. */
+    public enum Reason {
+      NETTING,
+      REVIEW,
+      RESULTS
+    }
+  }
 
   EffectViews(OutboxParts parts) {
     family = parts.reconciler.family;
     lanes = parts.lanes;
+    rounds = parts.rounds;
     store = parts.store;
     listings = parts.listings;
     caused = parts.causedEffects;
@@ -100,6 +112,27 @@ public final class EffectViews {
   /** A page of all the effects that are not settled. */
   public List<EffectId> open(@Nullable EffectId after, int limit) {
     return store.queues.open(lanes.count(), after, limit);
+  }
+
+  /** For checks: it reads all such effects. */
+  public List<Pause> pauses() {
+    return Stream.of(
+            pauses(Stage.AWAITING_TWINS, Pause.Reason.NETTING),
+            pauses(Stage.AWAITING_REVIEW, Pause.Reason.REVIEW),
+            pauses(Stage.GATHERING, Pause.Reason.RESULTS))
+        .flatMap(it -> it)
+        .toList();
+  }
+
+  private Stream<Pause> pauses(Stage stage, Pause.Reason reason) {
+    return store.queues.page(stage, 0, null, Integer.MAX_VALUE).stream()
+        .map(id -> new Pause(id, store.get(id).epoch, reason))
+        .filter(it -> it.epoch <= rounds.lastDone());
+  }
+
+  /** Whether a posting or a step with a result has yet to be answered. */
+  public boolean awaitsResults() {
+    return store.queues.awaited() > 0 || !store.queues.slowRepairs().isEmpty();
   }
 
   /** One effect, or null unless it waits for a person. */

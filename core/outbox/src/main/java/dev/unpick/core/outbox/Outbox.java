@@ -407,10 +407,19 @@ public final class Outbox {
     return store.queues.awaited() + (mayFreeSome() ? 1 : 0);
   }
 
+  /** The last epoch whose results have all come, or 0. A later one may have a review to come. */
+  public long resultsThrough() {
+    return store.queues.awaited() > 0 || isFreeingSome()
+        ? 0
+        : holds().reviewedThrough(Review.Kind.DECISIONS);
+  }
+
+  private boolean isFreeingSome() {
+    return dispatcher.isWaking(Stage.WITHHELD) || dispatcher.isWaking(Stage.WAITING);
+  }
+
   private boolean mayFreeSome() {
-    return dispatcher.isWaking(Stage.WITHHELD)
-        || dispatcher.isWaking(Stage.WAITING)
-        || holds().isOutdated(Review.Kind.DECISIONS);
+    return isFreeingSome() || holds().isOutdated(Review.Kind.DECISIONS);
   }
 
   /** Effects of repairs that are neither settled, nor pending at a receiver, nor with a person. */

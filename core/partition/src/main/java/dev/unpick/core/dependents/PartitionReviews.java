@@ -29,7 +29,8 @@ public final class PartitionReviews {
     steps = new ReviewShare(parts, outbox, outcomes, Review.Kind.STEPS);
   }
 
-  public ReviewStatus status() {
+  /** The argument says whether the report has room for all follow-ups. */
+  public ReviewStatus status(boolean showsAllFollowUps) {
     return new ReviewStatus(
         outbox.holds().wantsReviewFrom(),
         new ReviewStatus.Part(
@@ -37,7 +38,8 @@ public final class PartitionReviews {
             outcomes.last(Review.Kind.DECISIONS)),
         new ReviewStatus.Part(
             outbox.holds().nextStep(null) != null, outcomes.last(Review.Kind.STEPS)),
-        outbox.holds().stepsEnded());
+        outbox.holds().stepsEnded(),
+        showsAllFollowUps ? outbox.resultsThrough() : 0);
   }
 
   /**

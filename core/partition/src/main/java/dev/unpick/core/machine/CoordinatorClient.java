@@ -386,6 +386,8 @@ final class CoordinatorClient {
     List<Report.Progress> drafts =
         repairs.progress(now).stream().map(draft -> asReported(draft, now)).toList();
     Directive.Standing standing = repairs.standing();
+    List<Ruling.Verdict> verdicts =
+        followUps.page(drafts.stream().anyMatch(Report.Progress::applying));
     var report =
         new Report(
             new Version(recovery.tenure(), ++reports),
@@ -398,13 +400,13 @@ final class CoordinatorClient {
             outbox.awaitedResults(),
             outbox.unanswered() + (reported != null && reported.trailsItsUndos() ? 1 : 0),
             followUps.first(),
-            followUps.page(drafts.stream().anyMatch(Report.Progress::applying)),
+            verdicts,
             drafts,
             withheld.get(),
             repairs.fences(),
             outbox.repairsAwaitingResults(),
             parts.questions().unreported(),
-            reviews.status(),
+            reviews.status(verdicts.size() == followUps.size()),
             areCalleesStored() ? null : parts.flows().callees(),
             repairs.survey(peers -> recovery.unconfirmed(peers, now), now),
             repairs.obstacles(),

@@ -41,6 +41,10 @@ final class FollowUps {
     return verdicts.first();
   }
 
+  long size() {
+    return verdicts.end() - verdicts.first();
+  }
+
   boolean isEmpty() {
     return verdicts.isEmpty();
   }

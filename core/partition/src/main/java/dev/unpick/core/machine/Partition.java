@@ -112,6 +112,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
             parts,
             lostCalls,
             outbox.links(),
+            reviews::links,
             repairs,
             this::doubtUnfinished,
             outbox::mayHaveLeft,

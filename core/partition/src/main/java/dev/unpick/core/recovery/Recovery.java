@@ -32,8 +32,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a partition does about lost history. Its host tells it of a resume, or the {@link
@@ -71,6 +73,7 @@ public final class Recovery implements HistoryCheck.Listener {
       Parts parts,
       CallRecovery lostCalls,
       Links<?> outboxLinks,
+      Supplier<List<Links<?>>> reviewLinks,
       Repairs repairs,
       ObjLongConsumer<HistoryLost> doubtUnfinished,
       ObjLongConsumer<Action> mayHaveRun,
@@ -113,7 +116,15 @@ public final class Recovery implements HistoryCheck.Listener {
             post,
             check::lossSeenBy,
             passOver);
-    relay = new Relay(parts.id(), post, check, tenures.own(), parts.calls(), repairs::links);
+    relay =
+        new Relay(
+            parts.id(),
+            post,
+            check,
+            tenures.own(),
+            parts.calls(),
+            repairs::links,
+            () -> Stream.concat(Stream.of(outboxLinks), reviewLinks.get().stream()).toList());
     window = new RedoWindow(parts.history().revisions(), parts.listings());
     lineage = staging.register(Spaces.PACKETS, Tables.Packets.LINEAGE, Codec.NUMBER, 0L);
     if (tenures.followsUnstamped()) {
@@ -319,6 +330,7 @@ public final class Recovery implements HistoryCheck.Listener {
     calls.flush(now);
     outbox.flush(now);
     idleLinkProbe.flush(now);
+    relay.reportBacklogs(now);
   }
 
   /** Call it last before a seal. */

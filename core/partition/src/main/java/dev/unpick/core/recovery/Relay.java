@@ -7,6 +7,7 @@ import dev.unpick.core.link.Outputs;
 import dev.unpick.core.link.RelayMessage;
 import dev.unpick.core.link.RelayMessage.Carried;
 import dev.unpick.core.link.RelayMessage.Wanted;
+import dev.unpick.core.link.RelayStore;
 import dev.unpick.core.loss.HistoryCheck;
 import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Catalog;
@@ -18,12 +19,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
- * Lets a repair end although two partitions are never up together. Each leaves copies of its
- * packets and acknowledgements at the coordinator's {@link Depot}, which is only a slow network to
- * the links.
+ * Lets a repair, and the work after it, end although two partitions are never up together. Each
+ * leaves copies of its packets and acknowledgements at the coordinator's {@link RelayStore}, which
+ * is only a slow network to the links.
  *
  * <p>A parcel passes the {@link HistoryCheck} like any message. If either partition has lost what
  * the other had heard, the two must meet. See journal/never-up-together.md.
@@ -35,16 +37,22 @@ final class Relay {
   /** A peer that has missed more leaders than this takes one more turn. */
   private static final int LEADERS = 256;
 
+  /** About as long as the coordinator takes to find a partition silent. */
+  private static final long BACKLOG_MICROS = 500_000;
+
   private final int self;
   private final Outputs post;
   private final HistoryCheck check;
   private final long tenure;
   private final Links<?> calls;
   private final Supplier<List<Links<?>>> epochs;
+  private final Supplier<List<Links<?>>> afterRepairs;
   private Map<Integer, Long> wanted = Map.of();
+  private long checkedAt;
 
   /**
    * @param epochs the links of the open ones
+   * @param afterRepairs the links of netting and of reviews
    */
   Relay(
       int self,
@@ -52,13 +60,15 @@ final class Relay {
       HistoryCheck check,
       long tenure,
       Links<?> calls,
-      Supplier<List<Links<?>>> epochs) {
+      Supplier<List<Links<?>>> epochs,
+      Supplier<List<Links<?>>> afterRepairs) {
     this.self = self;
     this.post = post;
     this.check = check;
     this.tenure = tenure;
     this.calls = calls;
     this.epochs = epochs;
+    this.afterRepairs = afterRepairs;
   }
 
   /** Returns the contents of a parcel that may be taken. */
@@ -69,6 +79,7 @@ final class Relay {
         yield Optional.empty();
       }
       case Carried it -> open(Envelope.CODEC.decode(it.parcel()), now);
+      case RelayMessage.Backlog _ -> Optional.empty(); // Only the coordinator is told that.
     };
   }
 
@@ -86,6 +97,20 @@ final class Relay {
     return Optional.of(parcel);
   }
 
+  /** The coordinator knows who repairs with whom, but must be told of other backlogs. */
+  void reportBacklogs(long now) {
+    if (Math.abs(now - checkedAt) < BACKLOG_MICROS / 2) {
+      return;
+    }
+    checkedAt = now;
+    var peers = new TreeSet<Integer>();
+    afterRepairs.get().forEach(links -> peers.addAll(links.unansweredFor(BACKLOG_MICROS, now)));
+    if (!peers.isEmpty()) {
+      var backlog = new RelayMessage.Backlog(List.copyOf(peers));
+      post.send(Catalog.COORDINATOR, new Frame.Relayed(backlog));
+    }
+  }
+
   /** Call it last before a seal, when the links have been flushed. Some peers get nothing. */
   void flush(Set<Integer> held) {
     if (wanted.isEmpty()) {
@@ -93,7 +118,7 @@ final class Relay {
     }
     List<Integer> peers =
         wanted.keySet().stream()
-            .filter(peer -> !held.contains(peer) && !repairsWith(peer).isEmpty())
+            .filter(peer -> !held.contains(peer) && !linksWith(peer).isEmpty())
             .toList();
     for (int peer : peers) {
       pack(peer, peers.size());
@@ -101,16 +126,24 @@ final class Relay {
     wanted = Map.of();
   }
 
-  private List<Links<?>> repairsWith(int peer) {
-    return epochs.get().stream()
+  /** Calls go with a repair's packets, since an amendment is kept until its call has run. */
+  private List<Links<?>> linksWith(int peer) {
+    var all = new ArrayList<Links<?>>(usedWith(peer, epochs.get()));
+    if (!all.isEmpty()) {
+      all.addFirst(calls);
+    }
+    all.addAll(usedWith(peer, afterRepairs.get()));
+    return all;
+  }
+
+  private static List<Links<?>> usedWith(int peer, List<Links<?>> all) {
+    return all.stream()
         .filter(links -> links.lastPacketTo(peer) > 0 || links.receivedFrom(peer) > 0)
         .toList();
   }
 
-  /** Calls go too, since an amendment is kept until its call has run. */
   private void pack(int peer, int parcels) {
-    var all = new ArrayList<Links<?>>(repairsWith(peer));
-    all.addFirst(calls);
+    List<Links<?>> all = linksWith(peer);
     int shares = parcels * all.size();
     int most = Math.max(1, MOST_PACKETS / shares);
     long edition = Hashes.of(tenure, check.digest(peer));

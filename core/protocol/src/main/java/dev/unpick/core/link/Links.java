@@ -67,6 +67,7 @@ public final class Links<M> {
     @Nullable Encoder open;
     long sent;
     long waitingSince;
+    long unansweredSince;
     int window = WINDOW_PACKETS;
     boolean owedAck;
     long arrived;
@@ -211,6 +212,7 @@ public final class Links<M> {
       }
       peer.window = WINDOW_PACKETS;
       peer.waitingSince = now;
+      peer.unansweredSince = now;
       movedAt.put(by, now);
       peers.setLazily(peers.get());
     }
@@ -251,6 +253,7 @@ public final class Links<M> {
     if (peer.sent <= peer.acknowledged) {
       peer.sent = peer.acknowledged;
       peer.waitingSince = now;
+      peer.unansweredSince = now;
     } else if (Math.abs(now - peer.waitingSince) > RESEND_MICROS) {
       // A silent peer gets one packet at a time until it answers.
       peer.sent = peer.acknowledged;
@@ -407,6 +410,15 @@ public final class Links<M> {
     peers.get().forEach((number, peer) -> counts.put(number, figure.applyAsLong(peer)));
     counts.values().removeIf(count -> count == 0);
     return counts;
+  }
+
+  /** The peers that have acknowledged nothing for some time, though packets are on their way. */
+  public List<Integer> unansweredFor(long micros, long now) {
+    return active.entrySet().stream()
+        .filter(it -> it.getValue().sent > it.getValue().acknowledged)
+        .filter(it -> Math.abs(now - it.getValue().unansweredSince) >= micros)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** The peers that have yet to acknowledge a stored packet. */

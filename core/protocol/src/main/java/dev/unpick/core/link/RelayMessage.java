@@ -2,6 +2,7 @@ package dev.unpick.core.link;
 
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import java.util.List;
 import java.util.Map;
 
 /** What partitions and the {@link RelayStore} tell each other. */
@@ -22,10 +23,14 @@ public sealed interface RelayMessage {
    */
   record Carried(int peer, long edition, byte[] parcel) implements RelayMessage {}
 
+  /** Some peers do not take a partition's packets of netting or of a review. */
+  record Backlog(List<Integer> peers) implements RelayMessage {}
+
   static void write(Encoder out, RelayMessage message) {
     switch (message) {
       case Wanted it -> out.number(0).map(it.held, Encoder::count, Encoder::signed);
       case Carried it -> out.number(1).count(it.peer).signed(it.edition).bytes(it.parcel);
+      case Backlog it -> out.number(2).list(it.peers, Encoder::count);
     }
   }
 
@@ -34,6 +39,7 @@ public sealed interface RelayMessage {
     return switch (tag) {
       case 0 -> new Wanted(in.map(Decoder::count, Decoder::signed));
       case 1 -> new Carried(in.count(), in.signed(), in.bytes());
+      case 2 -> new Backlog(in.list(Decoder::count));
       default -> throw Decoder.unknown("relay message", tag);
     };
   }
