@@ -13,7 +13,7 @@ A request's calls, results and postings can run long after it: a partition is do
 | An action whose era is | Meets | And |
 |---|---|---|
 | Before the order | The erasure, still to come | Runs as usual, and is deleted with the rest |
-| Before the order | The erasure, done | Is recorded as erased. It finds its key empty, and its writes are dropped, also in every replay. Its calls go on, so others' totals come out right |
+| Before the order | The erasure, done | Is recorded as erased. It finds its key empty, and its writes are dropped, also in every replay. Its calls go on, so others' totals come out right. One that [closes a loop](bugs/N6004-an-erased-keys-loop-never-ends.md) leads to nothing |
 | After the order | A partition that has yet to delete the key | Waits. So does a call that a repair adds, which is [placed behind the erasure](bugs/N5407-added-call-of-a-new-life-is-erased.md) |
 | After the order | A partition that has not heard of it | Waits if its request's own key had been erased, or that partition has just lost history |
 | After the order | The erasure, done | Is ordinary |

@@ -693,3 +693,12 @@ No fault was planted for the mark, the sums, the counters or `takesBackAnotherKe
 | `AttachedRepairTest`, `OwnershipTest`, `AmendmentFileTest`, `CompensationTest`, `LateRoundsTest`, `WaitingCallsTest`, `SharedLogTest`, `RulesTest.theRowsThatWait…` | New signatures | As strict |
 | `Shop`, `WithRules`, `Rig`, `FakeNode`, `AnyClaimsProvider`, `SimulatedNetwork`, `CounterMachine`, and the fixtures of `SavedLoginTest`, `HttpConnectionsTest`, `MachineDriverTest`, `RestoredRowDecisionTest` and Python's `test_connection.py` | New cases need them | As strict for the old cases |
 | Six planted faults | Their lines have changed | Each plants the same fault. Whether its test still catches it was not tried |
+
+## Two checks after a resume
+
+[Two seeds](bugs/two-seeds-with-a-resumed-coordinator.md) failed these, and the engine was right.
+
+| Check | Change | What it gives up |
+|---|---|---|
+| `LimitsHold` | After a loss it holds a repair to the last limit of the same approval, which it used to forget | Nothing that it showed rightly. It still does not show that no new step leaves after a lapse |
+| `WaitingEffects` | An effect whose note is hidden by an erasure may wait while any decision is open | Which decision that is |

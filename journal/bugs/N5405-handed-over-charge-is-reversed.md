@@ -7,5 +7,5 @@
   An erased lender's effect is set aside as `kept`, and the taker sends its own. `erase` names the refund that it drops.
 - **Rejected.** The lender's partition could tell its takers, but it has no index from a key to its effects, and the news would race the step.
 - **Cost.** The key and a stamp in each such entry. After any erasure in the cluster, such a step waits for one round trip, or for the lender's partition if that is down.
-- **Left.** What 0.7.0 had handed over has no key, so `erase` could not name it. It is taken back as before.
+- **Left.** What 0.7.0 had handed over from another partition has no key, so `erase` could not name it. It is taken back as before.
 - **Test.** `ErasedMoneyTest.aChargeThatWasHandedOverBeforeItsOwnKeyWasErasedIsNotReversed`.

@@ -12,6 +12,8 @@ Nothing new is stored, and the console and the API get the same guard. A needles
 
 **Rejected.** Refusing a file with references that match no effect: after a loss, a receiver rightly holds things of which the cluster knows nothing.
 
-**Left.** A reference that was taken for a date, such as `1-Sep` for `SEP-1`. Its form depends on the locale.
+**Dates.** The form of `1-Sep` for `SEP-1` depends on the locale, and may have gained a year. So a line that looks like a date is also stored under its numbers in no order, and under each two of three. Months are known by name in nine languages.
+
+**Left.** A date that has become its serial number, and [N6008](N6008-a-respelt-line-is-believed.md).
 
 **Test.** `StatementsTest.aReferenceThatASpreadsheetMayHaveRespeltIsAskedAbout`.

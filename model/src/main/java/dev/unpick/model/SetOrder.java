@@ -63,6 +63,7 @@ final class SetOrder extends SimpleModule {
     return Arrays.stream(raw.getDeclaredMethods()).noneMatch(it -> it.getName().equals("hashCode"))
         || Arrays.stream(raw.getDeclaredFields())
             .filter(field -> !Modifier.isStatic(field.getModifiers()))
+            .filter(HashedFields.of(raw))
             .map(field -> types.resolveMemberType(field.getGenericType(), type.getBindings()))
             .anyMatch(member -> mayHashByIdentity(member, types, met));
   }

@@ -6,7 +6,9 @@ import java.time.LocalDate;
 import java.time.Month;
 import java.util.Currency;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,40 @@ final class SetOrderTest {
     assertThat(List.copyOf(sent(List.of("c", "a", "b"), Words.class).items()))
         .containsExactly("a", "b", "c");
     assertThat(sent(tags, Tags.class).items()).isExactlyInstanceOf(HashSet.class);
+  }
+
+  record ByCode(String code, Currency currency) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof ByCode that && code.equals(that.code);
+    }
+
+    @Override
+    public int hashCode() {
+      return code().hashCode();
+    }
+  }
+
+  record ByMonth(String code, Month month) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof ByMonth that && code.equals(that.code) && month == that.month;
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(code, month());
+    }
+  }
+
+  record ByCodes(Set<ByCode> items) {}
+
+  record ByMonths(Set<ByMonth> items) {}
+
+  @Test
+  void aHandWrittenHashCountsOnlyTheMembersThatItUses() {
+    assertThat(sent(List.of(), ByCodes.class).items()).isExactlyInstanceOf(HashSet.class);
+    assertThat(sent(List.of(), ByMonths.class).items()).isExactlyInstanceOf(LinkedHashSet.class);
   }
 
   private static <T> T sent(List<?> items, Class<T> type) {

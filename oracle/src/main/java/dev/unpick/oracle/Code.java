@@ -47,7 +47,11 @@ record Code(
   private Execution execution(List<Reads> earlier) {
     deployed.beforeCode();
     return new Execution(
-        new View(world, subject.partition(), earlier, subject.action().erased()),
+        new View(
+            world,
+            subject.partition(),
+            earlier,
+            subject.action().erased() ? subject.action() : null),
         subject,
         byNumber,
         kind -> deployed.declares(subject, handler, kind));

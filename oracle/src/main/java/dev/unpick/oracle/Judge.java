@@ -39,9 +39,12 @@ final class Judge {
     if (thorough && !subject.recorded().revisions().isEmpty()) {
       revisedKeys.add(List.of(subject.partition(), subject.action().key()));
     }
-    Judgement right = weigh(subject);
+    Judgement right = weigh(subject.withoutQuestionsOverOthers());
     Orders.Standing orders = orders(subject);
-    if (right.cause() != null || right.run().isCancelled()) {
+    if (right.kept()) {
+      Judgement asked = new PostingAnswers(deployed, subject, orders).weigh(right);
+      return asked.awaitsDecision() ? asked : right;
+    } else if (right.cause() != null || right.run().isCancelled()) {
       return right;
     }
     boolean mayHaveSlipped =

@@ -43,7 +43,7 @@ record Judgement(
 
   /** With a question beside it, which leaves its results as they are. */
   Judgement asking(Doubt.Cause why, boolean isKept) {
-    return new Judgement(run, why, isKept, wouldSucceed, executed);
+    return new Judgement(run, why, isKept, wouldSucceed, executed, basis, false, proven);
   }
 
   Judgement onHold() {

@@ -1,8 +1,6 @@
 package dev.unpick.oracle;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -185,15 +183,16 @@ final class Orders {
     String input(String offered) {
       int answer = last(order -> order.is(Choice.ANSWERED));
       String input = answer < 0 ? offered : orders.get(answer).verdict.input();
+      var edits = new ArrayList<String>();
       for (Order order : orders.subList(answer + 1, orders.size())) {
         if (order.is(Choice.EDIT)) {
-          JsonNode changes = Json.read(order.verdict.input(), JsonNode.class);
-          input = Json.write(AmendedInput.changed(Json.read(input, JsonNode.class), changes));
+          edits.add(order.verdict.input());
         } else if (order.is(Choice.REPLACE) && order.givesInput()) {
           input = order.verdict.input();
+          edits.clear();
         }
       }
-      return input;
+      return edits.isEmpty() ? input : AmendedInput.of(input, edits);
     }
 
     /** Whether a person has given it an input or a run. */

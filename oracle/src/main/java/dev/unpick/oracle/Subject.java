@@ -32,6 +32,22 @@ record Subject(int partition, Revised recorded, @Nullable String offered) {
         : new Revised(action(), revisions.subList(0, revisions.size() - 1), null);
   }
 
+  /** With the kept doubts in place of the questions that were asked about their results. */
+  Subject withoutQuestionsOverOthers() {
+    if (!action().isPosting()) {
+      return this;
+    }
+    List<Revision> plain =
+        recorded.revisions().stream()
+            .map(
+                it ->
+                    it.doubt() == null || it.doubt().beneath() == null
+                        ? it
+                        : it.withDoubt(it.doubt().beneath()))
+            .toList();
+    return new Subject(partition, new Revised(action(), plain, recorded.writes()), offered);
+  }
+
   /** The serial numbers of all its runs, oldest first. */
   List<Run.Serial> serials() {
     return recorded.revisions().isEmpty()

@@ -39,7 +39,18 @@ final class Trial {
     orders = rulings.verdicts.about(subject);
     patches = rulings.patches.naming(subject, deployed, orders.codeClock());
     first = subject.action().run();
-    input = orders.input(Objects.requireNonNull(subject.offered()));
+    String ordered = orders.input(Objects.requireNonNull(subject.offered()));
+    Revision standing = subject.recorded().standing();
+    // A release up to 0.7.0 may have given it an input where this one would ask.
+    boolean isInputGuessed =
+        orders.isReplaced()
+            && !subject.action().era().isRecorded()
+            && standing.run().isDone()
+            && !standing.run().input().equals(ordered)
+            && ordered.contains("\"is\":[")
+            && AmendedInput.mayHaveBeenGuessed(
+                Json.treeOrText(ordered), Json.treeOrText(standing.run().input()));
+    input = isInputGuessed ? standing.run().input() : ordered;
   }
 
   /** Whether it has the input and the reads that were recorded, and no patch. */

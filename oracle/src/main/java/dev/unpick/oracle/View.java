@@ -4,20 +4,22 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Reads;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one execution in a partition finds: what the first of some earlier reads tells, and
  * otherwise the world as it is. An erased action finds no row of its own.
  */
-record View(World world, int partition, List<Reads> earlier, boolean isErased) {
+record View(World world, int partition, List<Reads> earlier, @Nullable Action erased) {
   View(World world, int partition, List<Reads> earlier) {
-    this(world, partition, earlier, false);
+    this(world, partition, earlier, null);
   }
 
   /** What a scan finds is a value of its own: cell -1 of the row at which it starts. */
@@ -56,7 +58,7 @@ record View(World world, int partition, List<Reads> earlier, boolean isErased) {
   }
 
   Cells row(RowRef row) {
-    if (isErased) {
+    if (erased != null) {
       return Cells.EMPTY;
     }
     Cells cells = world.rows(partition).get(row);
@@ -69,7 +71,7 @@ record View(World world, int partition, List<Reads> earlier, boolean isErased) {
   }
 
   boolean atLeast(RowRef row, int cell, long floor) {
-    if (isErased) {
+    if (erased != null) {
       return floor <= 0;
     }
     for (Reads reads : earlier) {
@@ -92,7 +94,7 @@ record View(World world, int partition, List<Reads> earlier, boolean isErased) {
    */
   List<String> keys(
       int table, String from, String to, int most, Function<List<String>, String> end) {
-    if (isErased) {
+    if (erased != null) {
       return List.of();
     }
     return earlier.stream()
@@ -116,6 +118,11 @@ record View(World world, int partition, List<Reads> earlier, boolean isErased) {
   }
 
   Cells lookUp(int owner, RowRef row, Position point) {
+    if (erased != null
+        && owner == partition
+        && erased.key().equals(RowRef.partitionKey(row.key()))) {
+      return Cells.EMPTY;
+    }
     Cells cells = world.at(owner, row, point);
     for (Reads reads : earlier.reversed()) {
       for (Reads.Remote read : reads.remotes()) {

@@ -14,6 +14,7 @@ import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Group;
@@ -36,6 +37,7 @@ final class PostingAnswerTest {
   private final Table rates = Table.of("ledger", "rate");
   private final Field<Long> times = rates.integer("times");
   private final Field<Long> fee = rates.integer("fee");
+  private final Field<Long> cap = rates.integer("cap");
   private final Endpoint<Entry> sell = new Endpoint<>("shop", "sell", Entry.class, "key");
   private final Endpoint<Entry> post = new Endpoint<>("ledger", "post", Entry.class, "key");
   private final Endpoint<Booked> booked = new Endpoint<>("shop", "booked", Booked.class, "key");
@@ -61,6 +63,9 @@ final class PostingAnswerTest {
                       1,
                       (on, in) -> {
                         var rate = on.lookUp(rates, "usd");
+                        if (in.amount > rate.get(cap)) {
+                          throw new Rejection("Over the cap");
+                        }
                         return new Answer(in.amount * rate.get(times), rate.get(fee));
                       }))
               .build());
@@ -118,7 +123,7 @@ final class PostingAnswerTest {
 
   @Test
   void butOutlastsAReplayThatGivesTheSameAnswer() {
-    unpick.as("clerk").insert(rates, "usd", Map.of("times", 2, "fee", 1));
+    unpick.as("clerk").insert(rates, "usd", Map.of("times", 2, "fee", 1, "cap", 500));
     unpick.as("bot").set(times, "usd", 90L);
     unpick.as("other").set(fee, "usd", 90L);
     unpick.as("clerk").call(sell, new Entry("ann", 100));
@@ -144,8 +149,31 @@ final class PostingAnswerTest {
     KnownBug.stillBreaks(() -> assertThat(advice).hasSize(1));
   }
 
+  @Test
+  void aPostingThatIsKeptUnderAnotherCauseIsAskedAboutNext() {
+    unpick.as("clerk").insert(rates, "usd", Map.of("times", 2, "fee", 1, "cap", 50));
+    unpick.as("other").set(fee, "usd", 5L);
+    unpick.as("bot").set(times, "usd", 90L);
+    unpick.as("bot").set(cap, "usd", 500L);
+    unpick.as("clerk").call(sell, new Entry("ann", 100));
+    unpick.revoke("bot");
+    assertThat(asked()).singleElement().asString().startsWith("now-rejected");
+
+    keep();
+
+    assertThat(asked()).containsExactly("answer-changed:ledger:post+posted");
+    assertThat(unpick.decisions().getFirst().doubt().detail()).contains(":200}, and first");
+    keep();
+    assertThat(asked()).isEmpty();
+    unpick.revoke("other");
+    keep();
+    assertThat(asked()).isEmpty();
+    unpick.reinstate("bot");
+    assertThat(asked()).containsExactly("answer-changed:ledger:post+posted");
+  }
+
   private ActionId sellAfterSpoiling(Field<Long> field) {
-    unpick.as("clerk").insert(rates, "usd", Map.of("times", 2, "fee", 1));
+    unpick.as("clerk").insert(rates, "usd", Map.of("times", 2, "fee", 1, "cap", 500));
     unpick.as("bot").set(field, "usd", 90L);
     ActionId sale = unpick.as("clerk").call(sell, new Entry("ann", 100)).action();
     assertThat(unpick.get(due, "ann")).isNotNull();

@@ -83,6 +83,22 @@ final class AdjustmentsTest {
     assertThat(cents(repaired(false, Map.of("account", 8)))).containsExactly(500L, -500L, 500L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneWhoseKindRefusesADifferenceOfNothing(boolean givesNull) {
+    pay.adjustedBy(
+        (sent, right) -> {
+          if (sent.cents != right.cents) {
+            return new Payment(right.account, right.bank, right.cents - sent.cents, 0);
+          } else if (givesNull) {
+            return Map.<String, Payment>of().get("none");
+          }
+          throw new IllegalArgumentException("No cents");
+        });
+
+    assertThat(cents(repaired(false, Map.of("account", 8)))).containsExactly(500L, -500L, 500L);
+  }
+
   private List<Long> cents(TestCluster unpick) {
     return unpick.receivers().sent(pay).stream().map(Payment::cents).toList();
   }

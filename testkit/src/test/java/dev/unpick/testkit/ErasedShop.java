@@ -53,6 +53,10 @@ final class ErasedShop {
   /** Has billing pay its amount out, if the account has that much. */
   static final Endpoint<Order> WITHDRAW = endpoint("shop", "withdraw");
 
+  /** Has billing charge instalments of 10, until the account shows three. */
+  static final Endpoint<Order> SUBSCRIBE = endpoint("shop", "subscribe");
+
+  private static final Endpoint<Order> INSTALMENT = endpoint("billing", "instalment");
   private static final Endpoint<Order> PAY_OUT = endpoint("billing", "payOut");
   private static final Endpoint<Order> INVOICE = endpoint("billing", "invoice");
   private static final Endpoint<Order> INVOICED = endpoint("shop", "invoiced");
@@ -119,6 +123,7 @@ final class ErasedShop {
                     it.call("invoice", INVOICE, order);
                   }
                 }))
+        .handler(Handler.of(SUBSCRIBE, 1, (it, in) -> it.call("next", INSTALMENT, in)))
         .handler(Handler.of(WITHDRAW, 1, (it, in) -> it.call("payOut", PAY_OUT, in)))
         .handler(Handler.of(INVOICED, 1, (it, in) -> note(it, in.customer, in.id, "invoiced")))
         .handler(Handler.of(POST, 1, (it, in) -> it.effect("entry", ENTRY, in.id, priced(it, in))))
@@ -153,9 +158,23 @@ final class ErasedShop {
                 PAY_OUT,
                 1,
                 (it, in) -> {
-                  if (it.row(ACCOUNTS, in.customer).atLeast(OWED, in.amount)) {
-                    it.row(ACCOUNTS, in.customer).add(OWED, -in.amount);
+                  if (in.id.equals("looked-up")
+                      ? it.lookUp(ACCOUNTS, in.customer).exists()
+                      : it.row(ACCOUNTS, in.customer).atLeast(OWED, in.amount)) {
+                    it.row(ACCOUNTS, in.customer).upsert().add(OWED, -in.amount);
                     it.effect("paid", STATEMENT, in.id, new Label("paid out"));
+                  }
+                }))
+        .handler(
+            Handler.of(
+                INSTALMENT,
+                1,
+                (it, in) -> {
+                  owe(it, new Order(in.customer, "", "", 10));
+                  it.effect("due", STATEMENT, in.id, new Label("instalment"));
+                  it.call("count", COUNT, new Order("total", "", "", 10));
+                  if (!it.row(ACCOUNTS, in.customer).atLeast(OWED, 30)) {
+                    it.call("again", SUBSCRIBE, in);
                   }
                 }))
         .handler(Handler.of(COUNT, 1, ErasedShop::owe))

@@ -11,6 +11,7 @@ import static dev.unpick.testkit.ErasedShop.PRICE;
 import static dev.unpick.testkit.ErasedShop.SHIP;
 import static dev.unpick.testkit.ErasedShop.STATE;
 import static dev.unpick.testkit.ErasedShop.STATEMENT;
+import static dev.unpick.testkit.ErasedShop.SUBSCRIBE;
 import static dev.unpick.testkit.ErasedShop.WITHDRAW;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -139,13 +140,14 @@ class LateAfterErasureTest {
     assertThat(unpick.get(OWED, "bob")).isEqualTo(10);
   }
 
-  @Test
-  void aLateCallCannotSpendHerNewBalance() {
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "looked-up"})
+  void aLateCallCannotSpendHerNewBalance(String id) {
     unpick.settleAfterEachWrite(false);
     Group caller = shop.partition("shop", "ann");
     Group receiver = shop.partition("billing", "ann");
     receiver.stop(0);
-    shop.call(WITHDRAW, "ann", "old", 100);
+    shop.call(WITHDRAW, "ann", id, 100);
     caller.stop(0);
     unpick.cluster().network().dropAll();
     receiver.start();
@@ -158,6 +160,27 @@ class LateAfterErasureTest {
     shop.call(WITHDRAW, "ann", "new", 100);
     shop.pass(5);
     assertThat(unpick.receivers().sent(STATEMENT)).hasSize(1);
+  }
+
+  @Test
+  void aLoopThatCountsInHerRowsEnds() {
+    unpick.settleAfterEachWrite(false);
+    Group caller = shop.partition("shop", "ann");
+    Group receiver = shop.partition("billing", "ann");
+    receiver.stop(0);
+    shop.call(SUBSCRIBE, "ann", "old");
+    caller.stop(0);
+    unpick.cluster().network().dropAll();
+    receiver.start();
+    unpick.erase(List.of("billing"), "ann");
+    caller.start();
+    shop.pass(2);
+
+    assertThat(unpick.receivers().sent(STATEMENT)).hasSize(1);
+    assertThat(unpick.get(OWED, "total")).isEqualTo(10);
+    shop.call(SUBSCRIBE, "ann", "new");
+    shop.pass(2);
+    assertThat(unpick.receivers().sent(STATEMENT)).hasSize(4);
   }
 
   @Test

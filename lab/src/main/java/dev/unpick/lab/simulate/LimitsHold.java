@@ -29,7 +29,7 @@ final class LimitsHold implements Checker {
   private final Replicas replicas;
   private final Losses losses;
   private final Map<Long, Long> mostNeeded = new TreeMap<>();
-  private final Map<Long, @Nullable Long> approved = new HashMap<>();
+  private final Map<Approval, @Nullable Long> approved;
 
   /** By repair, the compensations of earlier ones that had yet to go out when it got its turn. */
   private final Map<Long, Set<Listing>> owed = new HashMap<>();
@@ -45,7 +45,11 @@ final class LimitsHold implements Checker {
 
   private record Listing(long repair, EffectId effect) {}
 
+  /** A repair, and the orders that have applied it. */
+  record Approval(long repair, List<RepairView.Order> orders) {}
+
   LimitsHold(MemoryCluster cluster, Replicas replicas, Repairs repairs, Losses losses) {
+    approved = repairs.approvedLimits;
     this.replicas = replicas;
     this.losses = losses;
     this.cluster = cluster;
@@ -63,15 +67,22 @@ final class LimitsHold implements Checker {
       }
       // A loss or a stop ends an approval, and the limit that is then shown is for further effects.
       boolean hasEnded = repair.needed() != null || repair.state() == RepairView.State.DONE;
-      if (!hasEnded || !(repair.hasLapsed() || payerHasLapsed(repair))) {
-        approved.put(repair.id(), repair.outsideLimit());
+      var approval =
+          new Approval(
+              repair.id(),
+              repair.orders().stream().filter(it -> it.command().equals("apply")).toList());
+      boolean isEndedByALoss =
+          losses.any()
+              && Objects.equals(repair.outsideLimit(), 0L)
+              && approved.containsKey(approval);
+      if (!isEndedByALoss && (!hasEnded || !(repair.hasLapsed() || payerHasLapsed(repair)))) {
+        approved.put(approval, repair.outsideLimit());
       }
-      Long limit = approved.get(repair.id());
+      Long limit = approved.get(approval);
       // A limit that came with a second approval may be lower than what had gone out by then.
       if (limit != null
           && repair.state() == RepairView.State.NEEDS_APPROVAL
-          && repair.orders().stream().filter(order -> order.command().equals("apply")).count()
-              == 1) {
+          && approval.orders.size() == 1) {
         long compensated =
             cluster.partitions().stream().mapToLong(each -> compensated(each, repair)).sum();
         require(

@@ -17,15 +17,21 @@ import dev.unpick.testkit.MemoryCluster;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The repairs as the coordinator has committed them, with the true time of each step. */
 final class Repairs {
   static final long NEVER = Long.MAX_VALUE;
+
+  /** The last limit of each approval. It outlasts a loss, as do the steps that it has let go. */
+  final Map<LimitsHold.Approval, @Nullable Long> approvedLimits = new HashMap<>();
 
   /** One repair. */
   static final class Life {

@@ -29,12 +29,14 @@ public record WaitingEffects(List<OutsideEffect> all, List<OutsideEffect> needle
     }
     var open = new HashSet<String>();
     pending.forEach(effect -> open.add(effect.id()));
-    Page.forEach(
-        paging -> inspector.decisions(DecisionFilter.OPEN, paging),
-        decision -> open.add(decision.id()));
+    var decisions = Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging));
+    decisions.forEach(decision -> open.add(decision.id()));
     return new WaitingEffects(
         pending,
         pending.stream()
+            // The note about an erased key's data is hidden, so any open decision may be its
+            // reason.
+            .filter(effect -> !effect.note().equals("(erased)") || decisions.isEmpty())
             .filter(
                 effect ->
                     REASON

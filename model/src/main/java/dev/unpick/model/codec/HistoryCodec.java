@@ -48,6 +48,8 @@ public final class HistoryCodec {
   /** Release 0.5.0 marked a relapse that it had published with 2. */
   private static final int HELD = 4;
 
+  private static final int OVER_ANOTHER = 8;
+
   public static final Codec<Ancestry> ANCESTRY =
       new Codec<>(
           (out, it) -> out.fixed(it.parentSeed()).list(it.aliases(), Encoder::position),
@@ -249,7 +251,13 @@ public final class HistoryCodec {
         .text(doubt.subject())
         .text(doubt.detail())
         .fixed(doubt.seen())
-        .number((doubt.kept() ? KEPT : 0) | (doubt.held() ? HELD : 0));
+        .number(
+            (doubt.kept() ? KEPT : 0)
+                | (doubt.held() ? HELD : 0)
+                | (doubt.beneath() == null ? 0 : OVER_ANOTHER));
+    if (doubt.beneath() != null) {
+      writeDoubt(out, doubt.beneath());
+    }
   }
 
   private static Doubt readDoubt(Decoder in) {
@@ -269,7 +277,8 @@ public final class HistoryCodec {
       in.flag();
     }
     Doubt.Cause cause = tag == DEBT ? Doubt.Cause.FIXED_BY_HAND : CAUSES.get(tag);
-    return new Doubt(cause, subject, detail, seen, (state & KEPT) != 0, (state & HELD) != 0);
+    var doubt = new Doubt(cause, subject, detail, seen, (state & KEPT) != 0, (state & HELD) != 0);
+    return (state & OVER_ANOTHER) == 0 ? doubt : doubt.over(readDoubt(in));
   }
 
   private static Trigger readTrigger(Decoder in, int tag) {

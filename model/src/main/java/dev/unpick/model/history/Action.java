@@ -54,9 +54,13 @@ public record Action(
 
   /** The era of the request at its root, which it hands on to its calls, results and postings. */
   public Era rootEra() {
-    return era.isRecorded()
-        ? era
-        : era.orThatOf(Objects.requireNonNullElse(origin.cause(), position));
+    Era root =
+        era.isRecorded() ? era : era.orThatOf(Objects.requireNonNullElse(origin.cause(), position));
+    return erased ? root.past(hashOfTarget()) : root;
+  }
+
+  private long hashOfTarget() {
+    return Hashes.of(Hashes.of(Hashes.of(0, partition()), key), handler);
   }
 
   public Action in(Era otherEra) {
@@ -67,13 +71,40 @@ public record Action(
     return new Action(position, wallMicros, origin, key, handler, version, run, era, true);
   }
 
-  /** What counts of a run of this action. */
+  /**
+   * What counts of a run of this action. An erased one cannot keep count in its rows. So if it has
+   * come of another with its key and handler, it leads to nothing, or their loop might never end.
+   */
   public Run admit(Run made) {
     if (!erased) {
       return made;
     }
-    var lookUps = new Reads(List.of(), List.of(), List.of(), made.reads().remotes());
-    return made.withWrites(List.of()).withReads(made.input(), lookUps);
+    List<Reads.Remote> ofOthers =
+        made.reads().remotes().stream().filter(it -> !owns(it.partition(), it.row())).toList();
+    var lookUps = new Reads(List.of(), List.of(), List.of(), ofOthers);
+    boolean loops = era.late().contains(hashOfTarget());
+    return new Run(
+        made.status(),
+        made.input(),
+        made.answer(),
+        lookUps,
+        List.of(),
+        loops ? List.of() : made.calls(),
+        loops ? List.of() : made.effects(),
+        made.serials());
+  }
+
+  /** Whether a row of some partition is under this action's own key. */
+  public boolean owns(int owner, RowRef row) {
+    return owner == partition()
+        && row.table() != RowRef.ANSWERS
+        && RowRef.partitionKey(row.key()).equals(key);
+  }
+
+  private int partition() {
+    return !position.isLive() && origin instanceof Origin.Called call
+        ? call.target()
+        : position.partition();
   }
 
   public boolean isErasure() {

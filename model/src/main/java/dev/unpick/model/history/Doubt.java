@@ -1,9 +1,11 @@
 package dev.unpick.model.history;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.RunCodec;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Why an action could not be replayed safely, and has the results of its kept run.
@@ -14,9 +16,20 @@ import java.nio.charset.StandardCharsets;
  * @param kept whether somebody has decided to keep it
  * @param held whether it has the results that it had before instead, since its kept run would bring
  *     back a value that had been put right
+ * @param beneath the doubt whose results it has, if that is kept and this one is only asked aside
  */
 public record Doubt(
-    Cause cause, String subject, String detail, long seen, boolean kept, boolean held) {
+    Cause cause,
+    String subject,
+    String detail,
+    long seen,
+    boolean kept,
+    boolean held,
+    @JsonIgnore @Nullable Doubt beneath) {
+  public Doubt(Cause cause, String subject, String detail, long seen, boolean kept, boolean held) {
+    this(cause, subject, detail, seen, kept, held, null);
+  }
+
   public Doubt(Cause cause, String subject, String detail, long seen, boolean kept) {
     this(cause, subject, detail, seen, kept, false);
   }
@@ -72,6 +85,11 @@ public record Doubt(
           || this == MAYBE_STALE
           || this == ANSWER_CHANGED;
     }
+  }
+
+  /** This question, about the results that another doubt keeps. */
+  public Doubt over(Doubt other) {
+    return new Doubt(cause, subject, detail, seen, kept, held, other);
   }
 
   public Doubt onceKept() {

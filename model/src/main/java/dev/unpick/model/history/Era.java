@@ -19,8 +19,10 @@ import java.util.stream.Stream;
  * @param reusesKey whether the request's own key had been erased
  * @param pending for a database's transaction, the stamps of orders that had been heard of, but
  *     which that database had yet to carry out
+ * @param late hashes of the keys and handlers of the erased actions on the way from the request.
+ *     Only this grows as the era is handed on
  */
-public record Era(long heard, long clock, boolean reusesKey, List<Long> pending) {
+public record Era(long heard, long clock, boolean reusesKey, List<Long> pending, List<Long> late) {
   public static final Codec<Era> CODEC = new Codec<>(Era::write, Era::read);
 
   /** What releases up to 0.7.0 stored has no era. */
@@ -33,9 +35,17 @@ public record Era(long heard, long clock, boolean reusesKey, List<Long> pending)
     this(heard, clock, reusesKey, List.of());
   }
 
+  public Era(long heard, long clock, boolean reusesKey, List<Long> pending) {
+    this(heard, clock, reusesKey, pending, List.of());
+  }
+
   private static void write(Encoder out, Era era) {
-    out.number(era.heard).number(era.clock).count(2 * era.pending.size() + (era.reusesKey ? 1 : 0));
+    int flags = (era.reusesKey ? 1 : 0) | (era.late.isEmpty() ? 0 : 2);
+    out.number(era.heard).number(era.clock).count(4 * era.pending.size() + flags);
     era.pending.forEach(out::number);
+    if (!era.late.isEmpty()) {
+      out.list(era.late, Encoder::fixed);
+    }
   }
 
   private static Era read(Decoder in) {
@@ -43,8 +53,15 @@ public record Era(long heard, long clock, boolean reusesKey, List<Long> pending)
     long clock = in.number();
     int packed = in.count();
     List<Long> pending =
-        packed < 2 ? List.of() : Stream.generate(in::number).limit(packed / 2).toList();
-    return new Era(heard, clock, packed % 2 == 1, pending);
+        packed < 4 ? List.of() : Stream.generate(in::number).limit(packed / 4).toList();
+    List<Long> late = (packed & 2) == 0 ? List.of() : in.list(Decoder::fixed);
+    return new Era(heard, clock, (packed & 1) != 0, pending, late);
+  }
+
+  /** The same, for what comes of an erased action with this hash. */
+  Era past(long erased) {
+    return new Era(
+        heard, clock, reusesKey, pending, Stream.concat(late.stream(), Stream.of(erased)).toList());
   }
 
   /** The era that begins with an order. A stamp of 0 stands for no order. */

@@ -79,7 +79,7 @@ public record Revision(
     return !run.isCancelled()
         && (doubt == null
             || restoresIncompleteRow()
-            || doubt.cause().isAside()
+            || (doubt.cause().isAside() && doubt.beneath() == null)
             || doubt.cause() == Doubt.Cause.FIXED_BY_HAND);
   }
 

@@ -1,5 +1,7 @@
 package dev.unpick.model.history;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.model.Json;
 import dev.unpick.model.history.Ruling.Choice;
 import dev.unpick.model.history.Ruling.Verdict;
 import java.util.List;
@@ -98,11 +100,33 @@ public record Ruled(
     if (orders == 0) {
       return offered;
     }
-    String input = answer == null || answer.isEmpty() ? offered : answer;
-    for (Verdict edit : edits.subList(0, edits.size() - (inputs() - orders))) {
-      input = edit.choice() == Choice.EDIT ? Changes.apply(input, edit.input()) : edit.input();
+    List<Verdict> taken = edits.subList(0, edits.size() - (inputs() - orders));
+    if (taken.isEmpty()) {
+      return answered(offered);
+    }
+    return taken.getLast().choice() == Choice.EDIT
+        ? Json.write(changed(offered, taken).value())
+        : taken.getLast().input();
+  }
+
+  /** Further changes to {@link #input}, as they are stored. */
+  public String withLists(String offered, JsonNode changes) {
+    return changed(offered, edits).withLists(changes);
+  }
+
+  private Changes.Changed changed(String offered, List<Verdict> taken) {
+    var input = Changes.Changed.of(answered(offered));
+    for (Verdict edit : taken) {
+      input =
+          edit.choice() == Choice.EDIT
+              ? input.with(edit.input())
+              : Changes.Changed.of(edit.input());
     }
     return input;
+  }
+
+  private String answered(String offered) {
+    return answer == null || answer.isEmpty() ? offered : answer;
   }
 
   public Ruled withoutKeeps() {

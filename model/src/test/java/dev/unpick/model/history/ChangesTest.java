@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.Json;
+import dev.unpick.model.history.Changes.Changed;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -64,16 +66,52 @@ final class ChangesTest {
       change = "{\"%s\":%s}".formatted(name, change);
     }
     UnaryOperator<String> input = item -> "{\"lines\":[" + item.replace('\'', '"') + "]}";
-    String order = Changes.withListsOf(input.apply(seen), Json.read(change, JsonNode.class));
+    String order = Changed.of(input.apply(seen)).withLists(Json.read(change, JsonNode.class));
 
     JsonNode result = Json.read(Changes.apply(input.apply(offered), order), JsonNode.class);
 
     assertThat(result.findValue("was") == null).isEqualTo(takes);
   }
 
+  @Test
+  void changesToOneItemAddUp_inAnyOrder_andEachHoldsWithoutTheOther() {
+    String offered = input("a1 m9");
+    JsonNode price = Json.read("{\"lines\":{\"1\":{\"price\":5}}}", JsonNode.class);
+    JsonNode sku = Json.read("{\"lines\":{\"1\":{\"sku\":\"t\"}}}", JsonNode.class);
+    String first = Changed.of(offered).withLists(price);
+    String beside = Changed.of(offered).withLists(sku);
+    String onTop = Changed.of(offered).with(first).withLists(sku);
+
+    assertThat(under(offered, first, beside)).isEqualTo(input("a1 t5"));
+    assertThat(under(offered, beside, first)).isEqualTo(input("a1 t5"));
+    assertThat(under(offered, onTop)).isEqualTo(input("a1 t9"));
+    assertThat(under(input("m9"), onTop)).isEqualTo(input("t9"));
+    assertThat(under(input("a1 m3"), first, onTop)).isEqualTo(input("a1 t5"));
+    assertThat(under(input("a1 p9"), onTop)).contains("was");
+    assertThat(Changes.withoutLists(onTop)).isEqualTo(Json.write(sku));
+  }
+
+  @Test
+  void anItemOfAListThatWasGivenWholeGoesWithThatList() {
+    String offered = input("a1 m9");
+    JsonNode price = Json.read("{\"lines\":{\"1\":{\"price\":5}}}", JsonNode.class);
+    String onTop = Changed.of(offered).with(input("a1 p9")).withLists(price);
+
+    assertThat(under(offered, input("a1 p9"), onTop)).isEqualTo(input("a1 p5"));
+    assertThat(under(offered, onTop)).contains("was");
+  }
+
+  private static String under(String offered, String... orders) {
+    Changed input = Changed.of(offered);
+    for (String order : orders) {
+      input = input.with(order);
+    }
+    return Json.write(input.value());
+  }
+
   private static String changed(String seen, String offered) {
     JsonNode changes = Json.read("{\"lines\":{\"1\":{\"price\":0}}}", JsonNode.class);
-    return Changes.apply(input(offered), Changes.withListsOf(input(seen), changes));
+    return Changes.apply(input(offered), Changed.of(input(seen)).withLists(changes));
   }
 
   private static String input(String lines) {

@@ -130,20 +130,27 @@ final class Operations {
    */
   private <P extends Record> boolean haveOnePayee(
       Catalog release, EffectKind<P> kind, Run.Effect sent, Run.Effect right) {
+    String one = difference(release, kind, sent, sent);
+    String other = difference(release, kind, right, right);
+    if (one != null && other != null) {
+      return one.equals(other);
+    }
+    // The kind refuses a difference of nothing. If it refuses this one too, no amount has changed.
+    return Kinds.differences(sent, right) <= 1 && difference(release, kind, sent, right) != null;
+  }
+
+  /** Null if the kind gives none, or throws. */
+  private <P extends Record> @Nullable String difference(
+      Catalog release, EffectKind<P> kind, Run.Effect sent, Run.Effect right) {
     try {
-      return withoutAmounts(release, kind, sent).equals(withoutAmounts(release, kind, right));
+      kinds.begin(release, CodeInvocation.Part.COMPENSATION, kind, sent.payload());
+      P difference = kind.difference().orElseThrow().apply(read(kind, sent), read(kind, right));
+      return Json.write(Objects.requireNonNull(difference));
     } catch (OutOfMemoryError e) {
       throw e;
     } catch (RuntimeException | Error _) {
-      return Kinds.differences(sent, right) <= 1; // The kind may refuse a difference of nothing.
+      return null;
     }
-  }
-
-  private <P extends Record> String withoutAmounts(
-      Catalog release, EffectKind<P> kind, Run.Effect effect) {
-    kinds.begin(release, CodeInvocation.Part.COMPENSATION, kind, effect.payload());
-    return Json.write(
-        kind.difference().orElseThrow().apply(read(kind, effect), read(kind, effect)));
   }
 
   /** After a void, an attached database would hold what a transaction first wrote, for a while. */

@@ -155,8 +155,37 @@ final class OutboxStore {
     Entry entry = entries.get(id);
     if (entry != null) {
       entry.doubts.catchUp(entry, resumes.get(), this::unheardOf);
+      nameLender(entry);
     }
     return entry;
+  }
+
+  /** Release 0.7.0 kept no lender's key. A giver with the taker's own key is in this partition. */
+  private void nameLender(Entry taker) {
+    Transfers.Loan loan = taker.transfers.loan();
+    if (loan == null
+        || !loan.key().isEmpty()
+        || loan.lender().partition() != partition
+        || !taker.holdsALoan()) {
+      return;
+    }
+    String token = EffectId.tokenOf(taker.key("", taker.heldOperation));
+    long clock = loan.lender().position().clock();
+    entries.visit(
+        Keys.of(clock),
+        Keys.of(clock + 1),
+        1,
+        found -> {
+          Entry giver = found.value();
+          boolean isIt = giver.id.token().equals(token);
+          if (isIt) {
+            taker.transfers.lend(
+                giver.key.equals(taker.key)
+                    ? null
+                    : new Transfers.Loan(giver.id.action(), giver.key, 0));
+          }
+          return !isIt;
+        });
   }
 
   /** Every effect that is open now may have gone on, in a history that is lost from a time on. */

@@ -3,9 +3,16 @@ package dev.unpick.core.outbox;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.time.Month;
+import java.time.format.TextStyle;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What a reference may have become in a file that has been through a spreadsheet. */
@@ -19,11 +26,81 @@ final class Respellings {
           new MathContext(15, RoundingMode.DOWN),
           new MathContext(15, RoundingMode.HALF_UP));
 
+  /** Two or three parts, such as in SEP-1, 3/4 or 2027-09-01, and perhaps the time of day. */
+  private static final Pattern DATE =
+      Pattern.compile(
+          "(%1$s)%2$s(%1$s)(?:%2$s(%1$s))?\\.?(?:[ T]\\d\\d?:\\d\\d.*)?"
+              .formatted(
+                  "\\d\\d?(?!\\d)|(?:19|20)\\d\\d|\\p{L}{3,12}(?!\\p{L})", "(?:[-/.:,] ?| ?)"));
+
   private Respellings() {}
+
+  /**
+   * The months' names and their short forms in lower case. Each language takes milliseconds to
+   * load.
+   */
+  private static final class Months {
+    static final Map<String, Integer> BY_NAME = new HashMap<>();
+
+    static {
+      for (String language : List.of("en", "de", "es", "fr", "it", "nl", "pl", "pt", "sv")) {
+        for (Month month : Month.values()) {
+          for (TextStyle style : List.of(TextStyle.FULL, TextStyle.SHORT)) {
+            String name = month.getDisplayName(style, Locale.of(language));
+            BY_NAME.putIfAbsent(name.toLowerCase(Locale.ROOT).replace(".", ""), month.getValue());
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * What a listed reference stands for besides itself, if it looks like a date. A spreadsheet
+   * orders the parts as its locale does, and may have added the year or the day.
+   */
+  static Set<String> asDate(String listed) {
+    List<Integer> parts = partsOfDate(listed);
+    var dates = new HashSet<String>();
+    if (!parts.isEmpty()) {
+      dates.add(nameOf(parts));
+    }
+    for (int added = 0; parts.size() == 3 && added < 3; added++) {
+      var typed = new ArrayList<>(parts);
+      typed.remove(added);
+      dates.add(nameOf(typed));
+    }
+    return dates;
+  }
+
+  /** Sorted, with years in two digits. Empty if it is no date. */
+  private static List<Integer> partsOfDate(String reference) {
+    Matcher date = DATE.matcher(reference);
+    if (!date.matches() || reference.matches("\\d+")) {
+      return List.of();
+    }
+    var parts = new ArrayList<Integer>();
+    for (int i = 1; i <= 3 && date.group(i) != null; i++) {
+      String part = date.group(i).toLowerCase(Locale.ROOT);
+      parts.add(
+          part.matches("\\d+")
+              ? Integer.parseInt(part) % 100
+              : Months.BY_NAME.getOrDefault(part, -1));
+    }
+    return parts.contains(-1) ? List.of() : parts.stream().sorted().toList();
+  }
+
+  /** No reference has this form. */
+  private static String nameOf(List<Integer> parts) {
+    return "\0date " + parts;
+  }
 
   static Set<String> of(String reference) {
     var spellings = new HashSet<String>();
     spellings.add("=\"" + reference + "\"");
+    List<Integer> date = partsOfDate(reference);
+    if (!date.isEmpty()) {
+      spellings.add(nameOf(date));
+    }
     if (NUMBER.matcher(reference).matches()) {
       for (MathContext precision : PRECISIONS) {
         String plain = new BigDecimal(reference, precision).stripTrailingZeros().toPlainString();

@@ -76,6 +76,9 @@ final class Statements {
     byAddressee.forEach(
         (addressee, held) -> {
           lists.put(new Name(clock, false, addressee), new Listed(held));
+          for (String date : Respellings.asDate(addressee.substring(kind.length() + 1))) {
+            lists.put(new Name(clock, false, addresseeOf(kind, date)), new Listed(List.of()));
+          }
           for (Holding each : held) {
             if (each.key() != null && store.isOwnKey(each.key())) {
               var name = new Name(clock, true, EffectId.tokenOf(each.key()));
@@ -139,8 +142,12 @@ final class Statements {
   /** A line for 123 may have been meant for 000123, which then is not among the others. */
   private boolean mayBeListedAmiss(long clock, Run.Effect form) {
     return Respellings.of(form.reference()).stream()
-        .map(spelling -> Review.addresseeOf(new Run.Effect("", form.kind(), spelling, "")))
+        .map(spelling -> addresseeOf(form.kind(), spelling))
         .anyMatch(addressee -> lists.get(new Name(clock, false, addressee)) != null);
+  }
+
+  private static String addresseeOf(String kind, String reference) {
+    return Review.addresseeOf(new Run.Effect("", kind, reference, ""));
   }
 
   /** Call it when entries have expired. */

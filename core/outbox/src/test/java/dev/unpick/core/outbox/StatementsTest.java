@@ -24,6 +24,7 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
+import dev.unpick.testsupport.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +73,15 @@ class StatementsTest {
     "12.10, 12.1",
     "4000123412341237, 4000123412341230",
     "4000123412341237, 4000123412341240",
-    "A-777, =\"A-777\""
+    "A-777, =\"A-777\"",
+    "SEP-1, 1-Sep",
+    "SEP-1, 01. Sep",
+    "OCT-4, 04.Okt",
+    "SEP-1, 2027-09-01 00:00:00",
+    "MARCH1, 3/1/2027",
+    "3-4, 04-Mar",
+    "2026-11, Nov-26",
+    "2027-01-10, 1/10/27"
   })
   void aReferenceThatASpreadsheetMayHaveRespeltIsAskedAbout(String real, String listed) {
     EffectId respelt = rig.delivered(effect(CHARGE, real, "3"));
@@ -85,6 +94,19 @@ class StatementsTest {
 
     rig.repair(charge, null);
     assertThat(sentTexts()).containsExactly("-9");
+  }
+
+  @Test
+  void aLineIsNotBelievedIfItMayBeAnotherReferenceRespelt() {
+    EffectId first = rig.delivered(effect(CHARGE, "1001.1", "3"));
+    rig.delivered(effect(CHARGE, "1001.10", "4"));
+    rig.resume();
+    var nothing = new Holdings.Item(null, "1001.1", NullNode.getInstance(), null, null);
+    rig.state(CHARGE, Json.write(new Holdings(List.of(nothing), UNCHANGED)));
+
+    rig.repair(first, null);
+
+    KnownBug.stillBreaks(() -> assertAsked(first)); // N6008
   }
 
   @Test

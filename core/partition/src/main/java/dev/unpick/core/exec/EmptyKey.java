@@ -3,6 +3,7 @@ package dev.unpick.core.exec;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What an action sees that runs after its key's erasure, for a request from before: no row of its
  * own. Any rows there are another life's, which it could spend from and never be debited for.
  */
-record EmptyKey(Source others) implements Source {
+record EmptyKey(Action action, Source others) implements Source {
   @Override
   public Value cell(RowRef row, int cell) {
     return Value.Missing.ABSENT;
@@ -39,17 +40,21 @@ record EmptyKey(Source others) implements Source {
 
   @Override
   public void willLookUp(int partition, RowRef row) {
-    others.willLookUp(partition, row);
+    if (!action.owns(partition, row)) {
+      others.willLookUp(partition, row);
+    }
   }
 
   @Override
   public Position readPoint(int partition, RowRef row) {
-    return others.readPoint(partition, row);
+    return action.owns(partition, row) ? action.position() : others.readPoint(partition, row);
   }
 
   @Override
   public Value remote(int partition, RowRef row, Position point, int cell) {
-    return others.remote(partition, row, point, cell);
+    return action.owns(partition, row)
+        ? Value.Missing.ABSENT
+        : others.remote(partition, row, point, cell);
   }
 
   @Override

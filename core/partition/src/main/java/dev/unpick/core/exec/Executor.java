@@ -75,7 +75,7 @@ public final class Executor {
    */
   public Run run(Action action, String input, Program program, Source source) {
     return action.admit(
-        execute(action, input, program, action.erased() ? new EmptyKey(source) : source));
+        execute(action, input, program, action.erased() ? new EmptyKey(action, source) : source));
   }
 
   private Run execute(Action action, String input, Program program, Source source) {

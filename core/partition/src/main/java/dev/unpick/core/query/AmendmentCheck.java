@@ -26,6 +26,7 @@ import dev.unpick.model.view.Amendment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Turns amendments into verdicts. One that could not take effect is refused, and not recorded. */
@@ -126,7 +127,7 @@ final class AmendmentCheck {
   private String changes(Revised stored, String input, Amendment amendment, boolean keepWhole) {
     ObjectNode changes = Json.MAPPER.createObjectNode();
     replacements.check(stored, input, members -> change(members, amendment, keepWhole, changes));
-    return Changes.withListsOf(input, changes);
+    return stored.verdicts().sum().withLists(Objects.requireNonNull(stored.offered()), changes);
   }
 
   /**

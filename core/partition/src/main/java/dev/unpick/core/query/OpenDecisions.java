@@ -150,7 +150,11 @@ final class OpenDecisions {
     boolean onActiveCode =
         patch.isEmpty() && (cause == Doubt.Cause.NOW_THROWS || cause == Doubt.Cause.CALL_FAILED);
     long codeClock = onActiveCode ? evidence.parts.code().releases().active().clock() + 1 : 0;
-    String changes = patch.isEmpty() ? null : Changes.withListsOf(touch.after().input(), patch);
+    Revision asked = touch.revision();
+    String changes =
+        patch.isEmpty()
+            ? null
+            : asked.verdicts().sum().withLists(Objects.requireNonNull(asked.offered()), patch);
     String input =
         changes == null ? touch.after().input() : Changes.apply(touch.after().input(), changes);
     return new Query.Open(

@@ -348,4 +348,9 @@ final class DraftSource implements Source {
   List<Position> places() {
     return lineage.positions();
   }
+
+  /** Whether its action last ran at another position, which may be before its key's erasure. */
+  boolean comesFromElsewhere() {
+    return lineage.comesFromElsewhere();
+  }
 }

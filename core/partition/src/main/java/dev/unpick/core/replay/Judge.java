@@ -33,13 +33,12 @@ final class Judge {
     Revision standing = Objects.requireNonNullElse(outcome, published);
     Doubt doubt =
         standing.doubt() != null
-            ? standing.doubt()
+            ? SideQuestions.beside(standing.doubt(), replayContext, standing.run())
             : SideQuestions.question(replayContext, standing.run());
     if (outcome != null) {
       return outcome.withDoubt(doubt);
     }
-    return standing.doubt() != null
-            || Objects.equals(doubt, replayContext.stored.standing().doubt())
+    return Objects.equals(doubt, replayContext.stored.standing().doubt())
         ? null
         : replayContext.revision(published.run(), doubt, published.wouldSucceed());
   }
@@ -104,6 +103,7 @@ final class Judge {
     }
     return change == null
         && !replayContext.isRecoded()
+        && !(replayContext.action.erased() && source.comesFromElsewhere())
         && !hasItsCodeBack()
         && !Relapse.isDueAgain(replayContext)
         && !hasCrossedTheDepthLimit();

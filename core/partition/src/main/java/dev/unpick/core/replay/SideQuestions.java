@@ -21,7 +21,15 @@ final class SideQuestions {
 
   static Revision plain(Revision revision) {
     Doubt doubt = revision.doubt();
-    return doubt != null && doubt.cause().isAside() ? revision.withDoubt(null) : revision;
+    return doubt != null && doubt.cause().isAside()
+        ? revision.withDoubt(doubt.beneath())
+        : revision;
+  }
+
+  /** Once a posting's results are kept, their answer may be another than its sender took. */
+  static Doubt beside(Doubt own, ReplayContext replayContext, Run run) {
+    Doubt answer = own.kept() ? TakenAnswers.question(replayContext, run) : null;
+    return answer == null || answer.kept() ? own : answer.over(own);
   }
 
   /** The question about an action with a run, if one is due. */

@@ -1,0 +1,86 @@
+package dev.unpick.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.view.Amendment;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.TestCluster;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Operators amend single lines of an invoice. */
+final class AmendedLinesTest {
+  record Line(long price, long count) {}
+
+  record Invoice(String key, List<Line> lines) {}
+
+  private static final Table BILLS = Table.of("shop", "bills");
+  private static final Field<Long> TOTAL = BILLS.integer("total");
+  private static final Endpoint<Invoice> BILL =
+      new Endpoint<>("shop", "bill", Invoice.class, "key");
+
+  private final TestCluster unpick =
+      TestCluster.of(
+          Service.named("shop")
+              .tables(BILLS)
+              .handler(
+                  Handler.of(
+                      BILL,
+                      1,
+                      (on, in) ->
+                          on.row(BILLS, in.key)
+                              .insert()
+                              .set(
+                                  TOTAL,
+                                  in.lines.stream().mapToLong(it -> it.price * it.count).sum())))
+              .build());
+
+  private final ActionId bill =
+      unpick.as("clerk").call(BILL, new Invoice("ann", List.of(new Line(100, 1)))).action();
+
+  @Test
+  void oneAmendmentOfALineHoldsWhenAnotherIsTakenBack() {
+    long wrong = amend("price", 9000);
+    amend("count", 2);
+    assertThat(unpick.get(TOTAL, "ann")).isEqualTo(18_000);
+
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), wrong)));
+
+    assertThat(unpick.get(TOTAL, "ann")).isEqualTo(200);
+    assertThat(unpick.decisions()).isEmpty();
+    var stores = unpick.cluster().partitions().stream().map(Group::store).toList();
+    assertThat(Oracle.of(unpick.cluster().catalog(), stores, unpick.repairs()).check().examples())
+        .isEmpty();
+  }
+
+  @Test
+  void anEarlierReleaseMayHaveGivenAChangeToAnItemThatDiffers_butNothingElse() {
+    String changes = "{'lines':{'0':{'count':2},'was':[{'price':9,'count':1}]}}".replace('\'', '"');
+    String asked = AmendedInput.of(Json.write(invoice(3, 1)), List.of(changes));
+
+    assertThat(List.of(invoice(3, 2), invoice(3, 1), invoice(9, 2)))
+        .map(
+            it ->
+                AmendedInput.mayHaveBeenGuessed(
+                    Json.treeOrText(asked), Json.treeOrText(Json.write(it))))
+        .containsExactly(true, false, false);
+  }
+
+  private static Invoice invoice(long price, long count) {
+    return new Invoice("ann", List.of(new Line(price, count)));
+  }
+
+  private long amend(String member, long value) {
+    Map<String, ?> changes = Map.of("lines", Map.of("0", Map.of(member, value)));
+    return unpick.amend(Amendment.replace(bill, Json.MAPPER.valueToTree(changes))).id();
+  }
+}
