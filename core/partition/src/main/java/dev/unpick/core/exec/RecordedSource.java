@@ -6,11 +6,11 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * The data as a recorded run saw it. A cell that the run did not read is borrowed from another
@@ -20,7 +20,7 @@ final class RecordedSource implements Source {
   private final Run run;
   private final Reads reads;
   private final Map<RowRef, Reads.Local> rows = new HashMap<>();
-  private final Map<RowRef, List<Reads.Guard>> guards;
+  private final Map<RowRef, List<Reads.Guard>> guards = new HashMap<>();
   private final Source others;
   private boolean borrowed;
 
@@ -38,7 +38,9 @@ final class RecordedSource implements Source {
     this.others = others;
     reads = run.reads();
     reads.rows().forEach(read -> rows.put(read.row(), read));
-    guards = reads.guards().stream().collect(Collectors.groupingBy(Reads.Guard::row));
+    for (Reads.Guard guard : reads.guards()) {
+      guards.computeIfAbsent(guard.row(), _ -> new ArrayList<>()).add(guard);
+    }
   }
 
   boolean hasBorrowed() {

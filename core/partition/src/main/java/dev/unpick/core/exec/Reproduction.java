@@ -12,7 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,8 +114,23 @@ public final class Reproduction {
   }
 
   static boolean haveSameResults(Run one, Run other) {
-    return results(one, json -> json).equals(results(other, json -> json))
-        || results(one, Reproduction::canonical).equals(results(other, Reproduction::canonical));
+    return areAlike(one, other) || results(one).equals(results(other));
+  }
+
+  /** In the same order and spelling, as nearly all are. Each replay asks, so it hashes nothing. */
+  private static boolean areAlike(Run one, Run other) {
+    return one.answer().equals(other.answer())
+        && one.effects().equals(other.effects())
+        && areAlike(one.writes(), other.writes(), Write::effect)
+        && areAlike(one.calls(), other.calls(), call -> List.of(call.identity(), call.input()));
+  }
+
+  private static <T> boolean areAlike(List<T> some, List<T> others, Function<T, Object> result) {
+    boolean alike = some.size() == others.size();
+    for (int index = 0; alike && index < some.size(); index++) {
+      alike = result.apply(some.get(index)).equals(result.apply(others.get(index)));
+    }
+    return alike;
   }
 
   private static String canonical(String json) {
@@ -127,15 +142,15 @@ public final class Reproduction {
   }
 
   /** Without their order, and without what the engine adds to them. */
-  private static Set<Object> results(Run run, UnaryOperator<String> json) {
+  private static Set<Object> results(Run run) {
     var results = new HashSet<Object>();
-    results.add(json.apply(run.answer()));
+    results.add(canonical(run.answer()));
     run.writes().forEach(write -> results.add(write.effect()));
-    run.calls().forEach(call -> results.add(List.of(call.identity(), json.apply(call.input()))));
+    run.calls().forEach(call -> results.add(List.of(call.identity(), canonical(call.input()))));
     for (Run.Effect effect : run.effects()) {
       results.add(
           new Run.Effect(
-              effect.name(), effect.kind(), effect.reference(), json.apply(effect.payload())));
+              effect.name(), effect.kind(), effect.reference(), canonical(effect.payload())));
     }
     return results;
   }
