@@ -19,6 +19,9 @@ final class Pending<T> {
   final CompletableFuture<T> future = new CompletableFuture<>();
   long notBefore;
 
+  /** Among its lane's retries, by their first refusals. Zero until then. */
+  long place;
+
   private final Class<T> type;
   private int refusals;
   private Reply.Refused lastRefusal = Reply.refuse(Problem.UNAVAILABLE, "No leader answered");

@@ -1,8 +1,6 @@
 package dev.unpick.client;
 
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -27,11 +25,12 @@ final class Retries {
   private final Queue<Pending<?>> pausing = new PriorityQueue<>(SOONEST);
 
   /** Refused for one of those reasons, and past their pause. */
-  private final Queue<Pending<?>> held = new ArrayDeque<>();
+  private final RetryLine held = new RetryLine();
 
-  private final Queue<Pending<?>> unfunded = new ArrayDeque<>();
+  private final RetryLine unfunded = new RetryLine();
   private final RetryBudget budget;
   private int passed;
+  private long places;
   private long sweptAt;
 
   Retries(RetryBudget budget, long now) {
@@ -40,6 +39,9 @@ final class Retries {
   }
 
   void add(Pending<?> pending) {
+    if (pending.place == 0) {
+      pending.place = ++places;
+    }
     pausing.add(pending);
   }
 
@@ -63,36 +65,21 @@ final class Retries {
     }
     if (now - sweptAt >= SWEEP_EVERY) {
       sweptAt = now;
-      sweep(held, now, giveUp);
-      sweep(unfunded, now, giveUp);
+      held.sweep(now, giveUp);
+      unfunded.sweep(now, giveUp);
     }
-    if (!unfunded.isEmpty()) {
-      for (int left = budget.take(unfunded.size(), now); left > 0; left--) {
-        send.accept(unfunded.remove());
-      }
+    if (unfunded.size() > 0) {
+      unfunded.release(budget.take(unfunded.size(), now), send);
     }
     int allowed = held.size() + pausing.size() < CROWD ? CROWD : PROBES + 2 * passed;
     passed = 0;
-    for (; allowed > 0 && !held.isEmpty(); allowed--) {
-      send.accept(held.remove());
-    }
-  }
-
-  private static void sweep(Queue<Pending<?>> queue, long now, Consumer<Pending<?>> giveUp) {
-    for (int left = queue.size(); left > 0; left--) {
-      Pending<?> next = queue.remove();
-      if (now - next.deadline > 0) {
-        giveUp.accept(next);
-      } else {
-        queue.add(next);
-      }
-    }
+    held.release(allowed, send);
   }
 
   void drainTo(Queue<Pending<?>> queue) {
-    for (Queue<Pending<?>> each : List.of(pausing, held, unfunded)) {
-      queue.addAll(each);
-      each.clear();
-    }
+    queue.addAll(pausing);
+    pausing.clear();
+    held.release(held.size(), queue::add);
+    unfunded.release(unfunded.size(), queue::add);
   }
 }

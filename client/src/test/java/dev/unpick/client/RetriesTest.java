@@ -6,6 +6,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +44,37 @@ final class RetriesTest {
 
     refuse(50_000, Problem.UNAVAILABLE);
     assertThat(tick()).hasSize(50_000);
+  }
+
+  @Test
+  void aRequestThatIsRefusedAgainKeepsItsPlaceInACrowd() {
+    refuse(1, Problem.OVERLOADED);
+    Pending<?> first = tick().getFirst();
+    refuse(first, Problem.OVERLOADED);
+    refuse(50_000, Problem.OVERLOADED);
+
+    int tries = 0;
+    for (int round = 0; round < 100; round++) {
+      List<Pending<?>> sent = tick();
+      tries += sent.contains(first) ? 1 : 0;
+      sent.forEach(pending -> refuse(pending, Problem.OVERLOADED));
+    }
+
+    assertThat(tries).isGreaterThan(10);
+  }
+
+  @Test
+  void requestsThatNeverPassKeepNoOtherFromItsTurn() {
+    refuse(2 * Retries.CROWD, Problem.UNDER_REPAIR);
+
+    var tried = new HashSet<Pending<?>>();
+    for (int round = 0; round < 200; round++) {
+      List<Pending<?>> sent = tick();
+      tried.addAll(sent);
+      sent.forEach(pending -> refuse(pending, Problem.UNDER_REPAIR));
+    }
+
+    assertThat(tried).hasSize(2 * Retries.CROWD);
   }
 
   @Test

@@ -93,10 +93,6 @@ final class BatchTimer {
     return load.gapNanos() > CROWDED_GAP_NANOS / 2;
   }
 
-  boolean hasSpareTime() {
-    return load.hasSpareTime();
-  }
-
   boolean sharesCores() {
     return load.sharesCores();
   }

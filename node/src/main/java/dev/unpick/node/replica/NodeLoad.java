@@ -2,7 +2,6 @@ package dev.unpick.node.replica;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.function.BooleanSupplier;
 
 /**
  * How often a node's leaders can afford to write log entries. The count of replicas gives a gap
@@ -24,7 +23,6 @@ final class NodeLoad {
   private final long longestGapNanos;
   private final long tickNanos;
   private volatile long gapNanos;
-  private volatile BooleanSupplier hasSpareTime = () -> false;
   private long lastCpuNanos;
   private long lastNanos;
 
@@ -43,15 +41,6 @@ final class NodeLoad {
             MOST_TICK_NANOS);
     gapNanos = longestGapNanos;
     lastNanos = now;
-  }
-
-  void watch(BooleanSupplier spareTime) {
-    hasSpareTime = spareTime;
-  }
-
-  /** See {@link ReplicaThreads#haveTimeToSpare}. */
-  boolean hasSpareTime() {
-    return hasSpareTime.getAsBoolean();
   }
 
   /** About once a second, from one thread at a time. */
