@@ -14,6 +14,7 @@ import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Paging;
+import dev.unpick.node.services.ServiceJar;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Table;
@@ -53,7 +54,7 @@ public final class Drill implements AutoCloseable {
    * @param afterStep run every few milliseconds, so that it can pause the drill or throw to end it
    */
   public Drill(Settings settings, Path folder, Runnable afterStep) {
-    Shop.services().forEach(service -> catalog.add(service, 1));
+    Shop.services().forEach(service -> catalog.add(ServiceJar.likeAJars(service), 1));
     stage = new Stage(catalog, settings, folder, afterStep);
   }
 

@@ -3,6 +3,7 @@ package dev.unpick.node.drill;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import dev.unpick.core.Settings;
+import dev.unpick.node.services.Fuel;
 import dev.unpick.storage.file.Folders;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -75,7 +76,9 @@ public final class DrillThread implements AutoCloseable {
     this.warmUp = warmUp;
     this.leads = leads;
     this.repairs = repairs;
-    thread = Thread.ofPlatform().name("drill").daemon().start(this::run);
+    thread = Fuel.thread("drill", this::run);
+    thread.setDaemon(true);
+    thread.start();
   }
 
   public boolean isRunning() {

@@ -59,6 +59,11 @@ public final class ServiceJar {
     return List.copyOf(services);
   }
 
+  /** Has the engine treat one of the node's own services as it does a jar's, checks included. */
+  public static Service likeAJars(Service service) {
+    return Watch.over(service, new OutsideState(), new Constants());
+  }
+
   /** The services of a release, with what the cluster file declares for them. */
   public static List<Service> loadAll(List<Cluster.Jar> jars) {
     List<Service> services =
