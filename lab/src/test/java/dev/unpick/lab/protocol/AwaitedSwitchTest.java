@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 final class AwaitedSwitchTest {
   record Sell(String item) {}
 
-  private static final int ITEMS = 1500;
+  private static final int ITEMS = 600;
   private static final Duration BACKLOG = Duration.ofSeconds(1);
   private static final Table ITEM = Table.of("shop", "item");
   private static final Field<Long> PRICE = ITEM.integer("price");

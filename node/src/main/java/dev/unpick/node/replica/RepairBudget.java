@@ -3,6 +3,7 @@ package dev.unpick.node.replica;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.node.config.Cluster;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -58,11 +59,11 @@ final class RepairBudget {
   private final long startedAt;
   private volatile double cores;
   private volatile BooleanSupplier hasSpareTime = () -> false;
-  private long periodEnd;
-  private long lastJobAt;
+  private volatile long periodEnd;
+  private volatile long lastJobAt;
   private volatile long lastDraftAt;
-  private long servedNanos;
-  private int served;
+  private final LongAdder servedNanos = new LongAdder();
+  private final LongAdder served = new LongAdder();
   private double usualNanos;
   private long usualPeriods;
   private double jobCpuNanos;
@@ -104,14 +105,19 @@ final class RepairBudget {
     hasSpareTime = spareTime;
   }
 
-  /** A live request has been answered after this long in the leader. */
-  synchronized void served(long nanos, long now) {
-    adapt(now);
-    servedNanos += nanos;
-    served++;
+  /**
+   * A live request has been answered after this long in the leader. It seldom takes the lock, which
+   * a worker may hold while it waits for a core.
+   */
+  void served(long nanos, long now) {
+    if (now - periodEnd >= 0) {
+      adapt(now);
+    }
+    servedNanos.add(nanos);
+    served.increment();
   }
 
-  synchronized boolean isInUse(long now) {
+  boolean isInUse(long now) {
     return now - lastJobAt < QUIET_NANOS;
   }
 
@@ -169,11 +175,12 @@ final class RepairBudget {
     return jobNanos < UNCONTENDED_RATIO * jobCpuNanos;
   }
 
-  private void adapt(long now) {
+  private synchronized void adapt(long now) {
     if (now - periodEnd < 0) {
       return;
     }
-    double mean = (double) servedNanos / Math.max(1, served);
+    long requests = served.sumThenReset();
+    double mean = (double) servedNanos.sumThenReset() / Math.max(1, requests);
     if (isInUse(now) && usualPeriods < SMOOTHING && now - startedAt < STARTING_NANOS) {
       cores = mostCores;
     } else if (isInUse(now)) {
@@ -182,12 +189,10 @@ final class RepairBudget {
       double floorCores = Math.min(mostCores, share * nodeCores / 2);
       cores = Math.clamp(cores * (delayed ? SHRINK : GROW), floorCores, mostCores);
     } else {
-      usualPeriods += served == 0 ? 0 : 1;
-      usualNanos += served == 0 ? 0 : (mean - usualNanos) / SMOOTHING;
+      usualPeriods += requests == 0 ? 0 : 1;
+      usualNanos += requests == 0 ? 0 : (mean - usualNanos) / SMOOTHING;
       cores = mostCores;
     }
-    servedNanos = 0;
-    served = 0;
     periodEnd = now + PERIOD_NANOS;
   }
 }

@@ -134,7 +134,7 @@ final class RepairWorkers implements AutoCloseable {
   /** For one machine. The callback follows each of its jobs, on the job's thread. */
   Workers forMachine(int group, HeapRoom.Share share, MemoryPool.Loan loan, Runnable finished) {
     return new Workers() {
-      /** Its jobs that wait or run. */
+      // Its jobs that wait or run.
       private final AtomicInteger jobs = new AtomicInteger();
 
       // A job has its keys to itself while it waits, so many leaders must not make a long queue.

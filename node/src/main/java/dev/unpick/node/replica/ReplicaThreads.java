@@ -25,9 +25,7 @@ final class ReplicaThreads implements AutoCloseable {
   /** More than there are cores, since a replica also waits for its disk. */
   static ReplicaThreads forThisMachine(NodeLoad load) {
     int limit = Math.max(LEAST_THREADS, 2 * Runtime.getRuntime().availableProcessors());
-    var threads = new ReplicaThreads(limit, load::beatNanos);
-    load.watch(threads::haveTimeToSpare);
-    return threads;
+    return new ReplicaThreads(limit, load::beatNanos);
   }
 
   /** For one of so many replicas. */

@@ -42,6 +42,9 @@ final class RunQueue implements AutoCloseable {
   private int slots;
   private int workers;
   private int started;
+  private volatile boolean isInUse;
+  private volatile int atWork;
+  private volatile @Nullable Shared firstReady;
   private long nextBeatNanos = System.nanoTime();
   private long progressNanos = System.nanoTime();
   private boolean closed;
@@ -59,11 +62,14 @@ final class RunQueue implements AutoCloseable {
     return new Shared(slots++);
   }
 
-  /** Whether it has replicas, no turn is late, and at most so many threads are at work. */
-  synchronized boolean keepsUpOn(int threads) {
-    Shared first = ready.peek();
-    return started > 0
-        && workers - idle.size() <= threads
+  /**
+   * Whether it has replicas, no turn is late, and at most so many threads are at work. It takes no
+   * lock: a caller with a low priority that lost its core would hold all replicas up.
+   */
+  boolean keepsUpOn(int threads) {
+    Shared first = firstReady;
+    return isInUse
+        && atWork <= threads
         && (first == null
             || System.nanoTime() - first.readyNanos <= beatNanos.getAsLong() + LATE_NANOS);
   }
@@ -78,7 +84,7 @@ final class RunQueue implements AutoCloseable {
   private final class Shared extends Slot implements Comparable<Shared> {
     private final int number;
     private long dueNanos;
-    private long readyNanos;
+    private volatile long readyNanos;
     private boolean sleeps;
     private boolean wasQuick;
 
@@ -108,6 +114,7 @@ final class RunQueue implements AutoCloseable {
   /** Returns who is to be woken, as does the next. */
   private synchronized @Nullable Thread enter(Shared slot) {
     started++;
+    isInUse = true;
     makeReady(slot);
     return call();
   }
@@ -127,6 +134,7 @@ final class RunQueue implements AutoCloseable {
   private void makeReady(Shared slot) {
     slot.readyNanos = System.nanoTime();
     ready.add(slot);
+    firstReady = ready.peek();
   }
 
   private @Nullable Thread beatBy(long nanos) {
@@ -141,6 +149,7 @@ final class RunQueue implements AutoCloseable {
   private @Nullable Thread call() {
     Worker worker = idle.poll();
     if (worker != null) {
+      atWork = workers - idle.size();
       worker.isCalled = true;
       return worker.thread;
     }
@@ -153,6 +162,7 @@ final class RunQueue implements AutoCloseable {
   private void hire() {
     progressNanos = System.nanoTime();
     new Worker("replica-pool-" + workers++).thread.start();
+    atWork = workers - idle.size();
   }
 
   private void beat() {
@@ -267,7 +277,10 @@ final class RunQueue implements AutoCloseable {
           isCalled = false;
           idle.push(this);
         }
-        return ready.poll();
+        Shared next = ready.poll();
+        firstReady = ready.peek();
+        atWork = workers - idle.size();
+        return next;
       }
     }
   }

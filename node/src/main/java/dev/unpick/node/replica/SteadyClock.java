@@ -21,31 +21,45 @@ final class SteadyClock implements InstantSource {
 
   private final InstantSource system;
   private final LongSupplier monotonicNanos;
-  private long anchorNanos;
-  private long anchorMicros;
-  private long errorMicros;
+  private volatile Anchor anchor;
+
+  /** The last comparison with the system clock, and how far that was ahead. */
+  private record Anchor(long nanos, long micros, long errorMicros) {
+    long microsAfter(long elapsed) {
+      long slew = elapsed / SLEW_DIVISOR;
+      return micros + elapsed + Math.clamp(errorMicros, -slew, slew);
+    }
+  }
 
   SteadyClock(InstantSource system, LongSupplier monotonicNanos) {
     this.system = system;
     this.monotonicNanos = monotonicNanos;
-    anchorNanos = monotonicNanos.getAsLong();
-    anchorMicros = systemMicros();
+    anchor = new Anchor(monotonicNanos.getAsLong(), systemMicros(), 0);
   }
 
-  synchronized long micros() {
-    long elapsed = (monotonicNanos.getAsLong() - anchorNanos) / 1000;
-    long slew = elapsed / SLEW_DIVISOR;
-    long now = anchorMicros + elapsed + Math.clamp(errorMicros, -slew, slew);
+  /** Each turn of each replica asks, so it seldom takes a lock. */
+  long micros() {
+    Anchor last = anchor;
+    long elapsed = microsSince(last);
+    return elapsed < COMPARE_EVERY_MICROS ? last.microsAfter(elapsed) : compare();
+  }
+
+  private synchronized long compare() {
+    Anchor last = anchor;
+    long elapsed = microsSince(last);
+    long now = last.microsAfter(elapsed);
     if (elapsed >= COMPARE_EVERY_MICROS) {
       long error = systemMicros() - now;
-      if (Math.abs(error - errorMicros) > WARN_AT_MICROS) {
+      if (Math.abs(error - last.errorMicros) > WARN_AT_MICROS) {
         LOG.warn("The system clock jumped. It is now {} ms ahead of this node's", error / 1000);
       }
-      anchorNanos += elapsed * 1000;
-      anchorMicros = now;
-      errorMicros = error;
+      anchor = new Anchor(last.nanos + elapsed * 1000, now, error);
     }
     return now;
+  }
+
+  private long microsSince(Anchor last) {
+    return (monotonicNanos.getAsLong() - last.nanos) / 1000;
   }
 
   @Override
