@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import dev.unpick.core.Overtime;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.revocation.PrincipalState;
@@ -221,7 +222,8 @@ class BoundedMessagesTest {
     TestCluster test =
         TestCluster.of(
             new Catalog().add(shop, 1).add(depot, 1),
-            Settings.defaults("test").withOvertime(() -> isLate.getAndSet(false)));
+            Settings.defaults("test")
+                .withOvertime(() -> isLate.getAndSet(false) ? Overtime.ALL : Overtime.NONE));
     test.as("till").call(SHIP, new Label("first", ""));
     test.settleAfterEachWrite(false);
     test.cluster().partitionOf("depot", "k").stop(0);

@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.Overtime;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Caller;
@@ -16,6 +17,8 @@ import dev.unpick.sdk.Table;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A host to which every action seems to have taken too long. */
 final class OvertimeTest {
@@ -46,14 +49,17 @@ final class OvertimeTest {
                     }
                   }))
           .build();
+  private Overtime overtime = Overtime.ALL;
   private final TestCluster unpick =
       TestCluster.of(
           new Catalog().add(depot, 1).add(lorry, 1),
-          Settings.defaults("test").withOvertime(() -> true));
+          Settings.defaults("test").withOvertime(() -> overtime));
   private final Group partition = unpick.cluster().partitionOf("depot", "north");
 
-  @Test
-  void callsGoOnAfterEachDrain() {
+  @ParameterizedTest
+  @EnumSource(names = {"QUEUED", "ALL"})
+  void callsGoOnAfterEachDrain(Overtime late) {
+    overtime = late;
     var actions = new ArrayList<Integer>();
     unpick.cluster().onCommit((_, batch) -> actions.add(batch.records().size()));
 
@@ -65,6 +71,22 @@ final class OvertimeTest {
 
   @Test
   void theRestOfABatchIsRefusedAsOverloaded() {
+    List<Reply> replies = planTwiceInOneBatch();
+
+    assertThat(replies).hasSize(2).filteredOn(Reply.Done.class::isInstance).hasSize(1);
+    assertThat(replies)
+        .anyMatch(it -> it instanceof Reply.Refused no && no.problem() == Problem.OVERLOADED);
+    assertThat(unpick.get(planned, "north")).isEqualTo(2);
+  }
+
+  @Test
+  void noRequestIsRefusedForTheEndOfASlice() {
+    overtime = Overtime.QUEUED;
+
+    assertThat(planTwiceInOneBatch()).hasSize(2).allMatch(Reply.Done.class::isInstance);
+  }
+
+  private List<Reply> planTwiceInOneBatch() {
     unpick.as("ann").call(plan, new Parcel("north"));
     var replies = new ArrayList<Reply>();
     for (String key : List.of("one", "two")) {
@@ -73,10 +95,6 @@ final class OvertimeTest {
           replies::add);
     }
     unpick.settle();
-
-    assertThat(replies).hasSize(2).filteredOn(Reply.Done.class::isInstance).hasSize(1);
-    assertThat(replies)
-        .anyMatch(it -> it instanceof Reply.Refused no && no.problem() == Problem.OVERLOADED);
-    assertThat(unpick.get(planned, "north")).isEqualTo(2);
+    return replies;
   }
 }

@@ -5,6 +5,7 @@ import dev.unpick.model.api.ApprovalPolicy;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * What a host chooses for its machines.
@@ -19,8 +20,7 @@ import java.util.function.Consumer;
  * @param actionBytes the most that one action may add to a batch
  * @param largeTurn claims the host's room for a large action until the open batch is applied, and
  *     says whether it was free
- * @param overtime whether the host has been waiting for so long that no more live actions should
- *     start before the next drain
+ * @param overtime which live actions must wait for the next drain, since the host has waited long
  * @param watch hears of each piece of a service's code that is about to run. It throws an {@link
  *     IllegalArgumentException} for one that must not
  */
@@ -32,7 +32,7 @@ public record Settings(
     Runnable beforeHandler,
     long actionBytes,
     BooleanSupplier largeTurn,
-    BooleanSupplier overtime,
+    Supplier<Overtime> overtime,
     Consumer<CodeInvocation> watch,
     ApprovalPolicy approvals) {
   /** How long corrections wait for results that could change them. Then a second may follow. */
@@ -58,12 +58,12 @@ public record Settings(
         beforeHandler,
         actionBytesFor(USUAL_HEAP_BYTES),
         () -> true,
-        () -> false,
+        () -> Overtime.NONE,
         _ -> {},
         ApprovalPolicy.NONE);
   }
 
-  public Settings withOvertime(BooleanSupplier late) {
+  public Settings withOvertime(Supplier<Overtime> late) {
     return new Settings(
         cluster,
         retention,

@@ -77,7 +77,6 @@ public final class DrillThread implements AutoCloseable {
     this.leads = leads;
     this.repairs = repairs;
     thread = Fuel.thread("drill", this::run);
-    thread.setDaemon(true);
     thread.start();
   }
 

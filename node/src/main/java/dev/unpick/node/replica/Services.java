@@ -1,6 +1,7 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.core.Machine;
+import dev.unpick.core.Overtime;
 import dev.unpick.core.Settings;
 import dev.unpick.core.partition.Workers;
 import dev.unpick.core.upgrade.Machines;
@@ -15,6 +16,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * What a node gives to each of its replicas.
@@ -62,7 +64,7 @@ record Services(
   }
 
   Machine openMachine(int group, Store store, long term, long now, Workers jobs) {
-    return openMachine(group, store, term, now, jobs, () -> true, () -> false);
+    return openMachine(group, store, term, now, jobs, () -> true, () -> Overtime.NONE);
   }
 
   Machine openMachine(
@@ -72,7 +74,7 @@ record Services(
       long now,
       Workers jobs,
       BooleanSupplier largeTurn,
-      BooleanSupplier overtime) {
+      Supplier<Overtime> overtime) {
     return machines.open(
         group,
         config.catalog(),

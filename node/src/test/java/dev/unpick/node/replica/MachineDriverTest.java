@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
+import dev.unpick.core.Overtime;
 import dev.unpick.core.Ready;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.store.Batch;
 import dev.unpick.node.transport.ReplySink;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -53,20 +53,20 @@ final class MachineDriverTest {
     inbox.open();
     long now = System.nanoTime();
     MachineDriver driver = driver(new BatchTimer(now, new NodeLoad(1, 0, now)));
-    var told = new ArrayList<Boolean>();
+    var told = new ArrayList<Overtime>();
     machine.slice =
         () -> {
-          var _ = inbox.submit(List.of(new Command.Get("t", "k", List.of())), ReplySink.NONE);
           spin(Duration.ofMillis(200));
-          told.add(driver.isOvertime());
+          told.add(driver.overtime());
+          var _ = inbox.submit(List.of(new Command.Get("t", "k", List.of())), ReplySink.NONE);
+          told.add(driver.overtime());
         };
 
     driver.jobFinished();
     driver.step();
 
     assumeThat(Duration.ofNanos(System.nanoTime() - now)).isLessThan(Duration.ofSeconds(2));
-    assertThat(told).hasSize(1);
-    KnownBug.stillBreaks(() -> assertThat(told).containsExactly(true));
+    assertThat(told).containsExactly(Overtime.NONE, Overtime.QUEUED);
   }
 
   private static void spin(Duration time) {

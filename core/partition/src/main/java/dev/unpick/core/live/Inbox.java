@@ -1,5 +1,6 @@
 package dev.unpick.core.live;
 
+import dev.unpick.core.Overtime;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
@@ -375,7 +376,7 @@ public final class Inbox {
     long held = parts.staging().heldBytes();
     Runner.Outcome outcome = runner.run(task, worker.reader, now);
     growth.add(parts.staging().heldBytes() - held);
-    growth.endIf(parts.settings().overtime().getAsBoolean());
+    growth.endIf(parts.settings().overtime().get() != Overtime.NONE);
     worker.awaitsTurn = outcome.equals(Runner.NO_TURN);
     if (outcome instanceof Runner.Committed(Action action)) {
       if (waited) {

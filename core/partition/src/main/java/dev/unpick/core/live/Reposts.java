@@ -1,5 +1,6 @@
 package dev.unpick.core.live;
 
+import dev.unpick.core.Overtime;
 import dev.unpick.core.Settings;
 import dev.unpick.core.history.History;
 import dev.unpick.core.link.Posting;
@@ -69,6 +70,9 @@ public final class Reposts {
       } else {
         running = true;
         requests.submitAgain(posting.request(), reply -> answered(posting, reply), now);
+        if (settings.overtime().get() != Overtime.NONE) {
+          break;
+        }
       }
     }
     return isDue();

@@ -1,5 +1,6 @@
 package dev.unpick.core.live;
 
+import dev.unpick.core.Overtime;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
@@ -200,7 +201,7 @@ public final class Requests {
     long recorded = -staging.recordedBytes();
     long rewritten = -staging.rewrittenBytes();
     Runner.Outcome outcome = runner.run(request.task, request.reader, now);
-    growth.endIf(parts.settings().overtime().getAsBoolean());
+    growth.endIf(parts.settings().overtime().get() == Overtime.ALL);
     recorded += staging.recordedBytes();
     rewritten += staging.rewrittenBytes();
     inputs.add(Math.min(recorded, request.task.input().length()) / 2);
