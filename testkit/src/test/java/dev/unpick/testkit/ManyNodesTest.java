@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Directive.Drive;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.revocation.RevocationLog;
@@ -178,6 +181,32 @@ final class ManyNodesTest {
             .toArray();
 
     assertThat(messages[1]).isLessThan(messages[0] * 5 / 4);
+  }
+
+  @Test
+  void theGapBetweenManyBusyPartitionsReportsDoesNotLengthenTheSeal() {
+    var shop = new Shop(400, 4, 1200);
+    long[] sealedAt = {Long.MAX_VALUE};
+    long[] gap = {0};
+    shop.cluster
+        .network()
+        .setTap(
+            (from, _, message) -> {
+              for (Frame frame : Envelope.CODEC.decode(message).frames()) {
+                if (from == Catalog.COORDINATOR && frame instanceof Frame.Control control) {
+                  Directive directive = ControlCodec.DIRECTIVE.decode(control.bytes());
+                  if (directive.drafts().stream().anyMatch(it -> it.seal() > Drive.UNSEALED)) {
+                    sealedAt[0] = Math.min(sealedAt[0], shop.cluster.timeline().now());
+                    gap[0] = Math.max(gap[0], directive.reportGapMicros());
+                  }
+                }
+              }
+            });
+
+    RepairView repair = shop.unpick.await(shop.revoke(true), RepairView.State.DONE);
+
+    assertThat(gap[0]).isGreaterThan(30_000);
+    assertThat(repair.doneMicros() - sealedAt[0]).isLessThan(gap[0]);
   }
 
   @Test

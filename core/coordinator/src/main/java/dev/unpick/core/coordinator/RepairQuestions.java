@@ -24,8 +24,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -49,6 +51,10 @@ final class RepairQuestions {
   private final QuestionLists lists;
 
   private final TreeMap<Long, List<Question>> open = new TreeMap<>();
+
+  /** The repairs whose open questions have to be found again. That adds up all their parts. */
+  private final Set<Long> outdated = new TreeSet<>();
+
   private long reviewedVersion = -1;
   private long now;
 
@@ -150,6 +156,10 @@ final class RepairQuestions {
 
   /** Call it when a repair has changed. */
   void review(long id) {
+    outdated.add(id);
+  }
+
+  private void findOpen(long id) {
     Repair repair = retained.containsKey(id) ? repairStore.find(id) : null;
     List<Question> own =
         repair == null
@@ -168,8 +178,10 @@ final class RepairQuestions {
   SortedMap<Long, List<Question>> openByRepair() {
     if (reviewedVersion != repairStore.revocations().version()) {
       reviewedVersion = repairStore.revocations().version();
-      retained.keySet().forEach(this::review);
+      outdated.addAll(retained.keySet());
     }
+    outdated.forEach(this::findOpen);
+    outdated.clear();
     return open;
   }
 

@@ -151,10 +151,14 @@ final class BusyCluster {
     }
   }
 
+  static long allocatedSoFar() {
+    return THREADS.getCurrentThreadAllocatedBytes();
+  }
+
   private <T> T count(Supplier<T> work) {
-    long before = THREADS.getCurrentThreadAllocatedBytes();
+    long before = allocatedSoFar();
     T result = work.get();
-    allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - before;
+    allocatedBytes += allocatedSoFar() - before;
     return result;
   }
 }

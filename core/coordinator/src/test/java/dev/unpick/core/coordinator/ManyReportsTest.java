@@ -3,16 +3,22 @@ package dev.unpick.core.coordinator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.question.ListSize;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.MemoryStore;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One thread keeps up with a repair that keeps every partition busy. */
 final class ManyReportsTest {
+  private static final Control.Author ANN = new Control.Author("ann", "wrong", "");
   private static final long SECOND = 1_000_000;
 
   /** With the directive that answers it, and its part of the steps. */
@@ -66,8 +72,22 @@ final class ManyReportsTest {
         .hasSize(100);
   }
 
+  @Test
+  void aPartOfAListCostsNoMoreAfterManyOthers() {
+    var repairs = new RepairStore(new Staging(new MemoryStore(), 1, 16));
+    Repair repair = repairs.create(List.of(), "decide", ANN, 1);
+    var question = new Question.Key(repair.id, Question.Kind.UNKNOWN_AUTHOR, "");
+    var part = List.of(new ListSize(question, 1, 0, 1, 1));
+
+    long before = BusyCluster.allocatedSoFar();
+    IntStream.rangeClosed(1, 10_000).forEach(it -> repairs.questions().take(it, part, 1));
+
+    assertThat(repairs.questions().open().getFirst().count()).isEqualTo(10_000);
+    assertThat(BusyCluster.allocatedSoFar() - before).isLessThan(2_000 * 10_000);
+  }
+
   private static RepairView revoke(BusyCluster cluster) {
     var all = List.of(new Ruling.Revoke("bot", 0, Long.MAX_VALUE));
-    return cluster.order(new Control.Revoke(new Control.Author("ann", "wrong", ""), all, true));
+    return cluster.order(new Control.Revoke(ANN, all, true));
   }
 }

@@ -62,7 +62,7 @@ final class ReportSender {
             .standing()
             .withoutOpenRepairs()
             .equals(repairs.standing().withoutOpenRepairs())
-        || (repairs.isSealed() && !repairs.isBounding());
+        || repairs.isThroughWithSeal();
   }
 
   private long pauseMicros() {

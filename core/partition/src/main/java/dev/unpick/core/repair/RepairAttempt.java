@@ -426,6 +426,18 @@ public final class RepairAttempt {
     return new Outage.Survey(outage.round(), mark, parts.flows().since(outage.since()));
   }
 
+  /** Whether it has done all that the cluster waits for under a seal. */
+  boolean isThroughWithSeal() {
+    Seal seal = own.fence.seal();
+    return seal.isFinal() ? !isActive() : seal.holds() && restsUnder() != Directive.Drive.UNSEALED;
+  }
+
+  private long restsUnder() {
+    return own.fence
+        .seal()
+        .restsUnder(own.marks.ofWork(isAlone()), !own.amendments.addingSources().isEmpty());
+  }
+
   Report.Progress progress(long now) {
     if (!touched && hasWork()) {
       throw new IllegalStateException("Epoch " + number + " has got work unnoticed");
@@ -440,9 +452,7 @@ public final class RepairAttempt {
         own.messenger.links().received(),
         own.tallies.get(),
         own.publisher.isStaging(),
-        own.fence
-            .seal()
-            .restsUnder(own.marks.ofWork(isAlone()), !own.amendments.addingSources().isEmpty()),
+        restsUnder(),
         own.amendments.addingSources(),
         own.publisher.partial().stage(own.marks::restWithout),
         own.tallies.digests());

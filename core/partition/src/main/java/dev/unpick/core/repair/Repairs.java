@@ -259,6 +259,10 @@ public final class Repairs {
     return open.values().stream().anyMatch(each -> each.isApplying() && each.isActive());
   }
 
+  public boolean isThroughWithSeal() {
+    return open.values().stream().anyMatch(RepairAttempt::isThroughWithSeal);
+  }
+
   public boolean isSealed() {
     return open.values().stream().anyMatch(each -> each.fence().seal().holds());
   }
