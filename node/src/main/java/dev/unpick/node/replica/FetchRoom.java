@@ -23,6 +23,11 @@ final class FetchRoom {
   /** A leader offers its snapshot again well within this. */
   private static final long COMPLAINT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /**
+   * For this many patiences no fetch may have ended. Renewed snapshots free some room meanwhile.
+   */
+  private static final int STUCK_PATIENCES = 10;
+
   /** Builds a snapshot from the files of a peer's. */
   interface Build<T> {
     T from(PeerSnapshot files) throws IOException;
@@ -41,6 +46,12 @@ final class FetchRoom {
   private final Map<Integer, Long> needs = new HashMap<>();
 
   private final Map<Integer, Complaint> complaints = new ConcurrentHashMap<>();
+
+  /** By group, what its snapshot would take with nothing here. */
+  private final Map<Integer, Long> wholeSizes = new ConcurrentHashMap<>();
+
+  /** When a fetch last ran, or a replica was told to start over. */
+  private long changedAtNanos = System.nanoTime();
 
   /**
    * @param disk measures it anew
@@ -64,6 +75,21 @@ final class FetchRoom {
   }
 
   /**
+   * Whether a replica should give up its old files: no fetch can go on, and its own then could. It
+   * says so to one replica at a time, since the others may fit after that one.
+   */
+  synchronized boolean shouldStartOver(int group, long oldBytes) {
+    long now = System.nanoTime();
+    boolean should =
+        claims.isEmpty()
+            && now - changedAtNanos >= STUCK_PATIENCES * patience.toNanos()
+            && needs.getOrDefault(group, 0L) > Math.max(0, usableBytes())
+            && wholeSizes.getOrDefault(group, Long.MAX_VALUE) <= usableBytes() + oldBytes;
+    changedAtNanos = should ? now : changedAtNanos;
+    return should;
+  }
+
+  /**
    * A fetch that cannot go on keeps no part, which might be the room that another one lacks.
    *
    * @throws PeerSnapshot.Postponed if there is no room for it now
@@ -73,6 +99,7 @@ final class FetchRoom {
     for (String name : offered.files().keySet()) {
       most += missingBytes(offered, name);
     }
+    wholeSizes.put(group, offered.files().values().stream().mapToLong(sizeOf).sum());
     try {
       claim(group, most);
       T built = build.from(new Guarded(group, offered));
@@ -129,7 +156,9 @@ final class FetchRoom {
   }
 
   private synchronized void release(int group) {
-    claims.remove(group);
+    if (claims.remove(group) != null) {
+      changedAtNanos = System.nanoTime();
+    }
     notifyAll();
   }
 

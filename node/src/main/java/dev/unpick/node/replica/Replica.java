@@ -68,6 +68,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private volatile boolean stopped;
   private volatile boolean removed;
   private volatile boolean superseded;
+  private volatile boolean makesRoom;
   private volatile boolean hasLost;
   private volatile List<String> others = List.of();
 
@@ -339,6 +340,7 @@ final class Replica implements LocalReplica, Whereabouts {
       if (balancer.isRestless(own)
           || !placed().contains(own.node())
           || hasRotted(current)
+          || lacksRoom()
           || own.awaitsActivation()
           || own.isUnproven()
           || fork != null
@@ -382,6 +384,9 @@ final class Replica implements LocalReplica, Whereabouts {
     if (current != null && hasRotted(current) && Balancer.canSpare(own, all)) {
       current.giveUp();
     }
+    if (current != null && lacksRoom() && survey.isSoundWithout(own.node())) {
+      makeRoom(current);
+    }
     if (current != null && isSuperseded(current)) {
       if (survey.isSoundWithout(own.node()) && survey.census().hasHeard(own.node())) {
         var _ = forks.find().thenAccept(found -> giveWayUnlessForked(current, survey, found));
@@ -390,6 +395,20 @@ final class Replica implements LocalReplica, Whereabouts {
         && balancer.hasBeenRemoved(survey.hasRemoved(own.node()))) {
       removed = true;
       stop();
+    }
+  }
+
+  private boolean lacksRoom() {
+    return services.fetchRoom().problemOf(group) != null;
+  }
+
+  /** The group has no need of files that its log no longer reaches back to. */
+  private void makeRoom(RunningReplica current) {
+    services.fileThreads().execute(recovery::deleteDamaged);
+    if (services.fetchRoom().shouldStartOver(group, current.storeBytes())) {
+      makesRoom = true;
+      reopening = true;
+      slot.wake();
     }
   }
 
@@ -514,7 +533,10 @@ final class Replica implements LocalReplica, Whereabouts {
     }
     if (superseded) {
       recovery.afterGivingWay();
+    } else if (makesRoom && !stopped) {
+      recovery.afterMakingRoom();
     }
+    makesRoom = false;
     open();
   }
 

@@ -45,12 +45,19 @@ final class ReplicaRecovery {
     failure = null;
   }
 
-  void deleteDamaged() {
+  synchronized void deleteDamaged() {
     folder.deleteDamaged();
   }
 
   void afterRemoval() {
     putAside(folder::putAsideMoved, "it has moved to other nodes, and these may be deleted");
+  }
+
+  /** They are deleted once it runs again, and is still found to lack room. */
+  void afterMakingRoom() {
+    if (services.survey().apply(group).join().isSoundWithout(services.self())) {
+      putAside(folder::putAsideDamaged, "they are out of date, and a snapshot needs their room");
+    }
   }
 
   void afterGivingWay() {

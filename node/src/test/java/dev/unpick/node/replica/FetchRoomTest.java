@@ -111,6 +111,18 @@ class FetchRoomTest {
   }
 
   @Test
+  void aReplicaGivesUpItsOldFilesOnlyIfItIsStuck_andThatWouldHelp() {
+    free = 120;
+    assertThat(room.shouldStartOver(1, 90)).isFalse();
+    assertThatThrownBy(() -> fetchAll(1, new Offer())).isInstanceOf(PeerSnapshot.Postponed.class);
+
+    assertThat(room.shouldStartOver(1, 19)).isFalse();
+    assertThat(room.shouldStartOver(1, 20)).isTrue();
+    free = 140;
+    assertThat(room.shouldStartOver(1, 20)).isFalse();
+  }
+
+  @Test
   void onlyWhatIsFetchedHasToFit() throws IOException {
     free = 80;
     assertThat(room.<Boolean>fetch(1, new Offer(), files -> take(files, List.of("c")))).isTrue();
