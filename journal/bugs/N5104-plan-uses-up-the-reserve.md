@@ -2,5 +2,5 @@
 
 - **Found by** an outside check of limits, by a model. Writes were being refused for lack of room, and a plan changed 6,000 large texts.
 - **Cause.** Drafting and publishing never ask about the disk.
-- **Open.** Not tried yet. See [N5101](N5101-two-low-disks-are-filled-by-the-third.md).
-- **Test.** `MachineDriverTest.aFullDiskAlsoStopsARepairFromDrafting` is expected to fail.
+- **Fix.** Repairs, calls and postings slow down as a disk fills, and stop inside its reserve. See [the account](../disks-at-their-limits.md).
+- **Test.** `FullDisksTest`, and `GroupRoomTest.aLargeRepairStopsInsideTheReserve_thoughNewsOfTheDiskIsLate`. They replace an expected failure that wanted no slice at all, which would stop look-ups too.
