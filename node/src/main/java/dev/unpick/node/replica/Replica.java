@@ -209,37 +209,14 @@ final class Replica implements LocalReplica, Whereabouts {
     return current;
   }
 
-  /** Empty unless it leads. Between its slices, a group still has its part of a repair to lose. */
-  Optional<LeaderShares.Led> asLed(boolean nodeRepairs) {
+  Balancer.Load load() {
     RunningReplica current = running;
-    if (current == null || !services.self().equals(current.log().leader())) {
-      return Optional.empty();
-    }
-    Balancer.Load load = nodeRepairs ? Balancer.Load.PRESSED : current.load();
-    return Optional.of(
-        new LeaderShares.Led(group, placed().getFirst(), current.log().status().members(), load));
+    return current == null ? Balancer.Load.IDLE : current.load();
   }
 
   /** Who should take over, now that it has to go. */
   Optional<String> successor(ReplicaStatus own, List<ReplicaStatus> all) {
     return services.shares().give(group, placed().getFirst(), Balancer.successors(own, all));
-  }
-
-  /** Hands over if that node's replica is fit. */
-  void offerTo(String node) {
-    ReplicaStatus own = status();
-    var _ =
-        services
-            .survey()
-            .apply(group)
-            .whenComplete(
-                (survey, error) -> {
-                  if (error == null && Balancer.successors(own, survey.replicas()).contains(node)) {
-                    handOver(node);
-                  } else {
-                    services.shares().stays(group);
-                  }
-                });
   }
 
   void handOver(String successor) {
@@ -328,7 +305,7 @@ final class Replica implements LocalReplica, Whereabouts {
       watchForStall();
       RunningReplica current = running;
 
-      ReplicaStatus own = withoutWarning(current, status());
+      ReplicaStatus own = current == null ? status() : current.withoutWarning(status());
       if (own.healthy()) {
         recovery.deleteDamaged();
         if (current != null && wasEmptyWhenChecked) {
@@ -350,13 +327,6 @@ final class Replica implements LocalReplica, Whereabouts {
     } catch (RuntimeException e) {
       LOG.warn("group-{}: upkeep failed", group, e);
     }
-  }
-
-  private static ReplicaStatus withoutWarning(@Nullable RunningReplica current, ReplicaStatus own) {
-    String problem = own.problem();
-    return current != null && problem != null && current.isNearLimit(problem)
-        ? own.as(own.state(), null)
-        : own;
   }
 
   private void act(@Nullable RunningReplica current, ReplicaStatus own, Survey survey) {

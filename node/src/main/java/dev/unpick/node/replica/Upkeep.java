@@ -7,10 +7,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -111,7 +109,7 @@ final class Upkeep {
     fellows.remove(links.self());
     vitals.keepUp(services.replication().takeQuickestWriteNanos(), hasSlowLog(), fellows);
     replicas.values().forEach(Replica::keepUp);
-    shareLeaders();
+    new LeaderMoves(services, vitals, replicas).keepUp();
     tellCulprits();
     tidySharedLog();
     services.reach().keepUp(fellows);
@@ -127,18 +125,6 @@ final class Upkeep {
     return replicas.values().stream()
         .map(Replica::log)
         .anyMatch(log -> log != null && log.hasSlowDisk());
-  }
-
-  private void shareLeaders() {
-    boolean repairs = services.workers().budget().isRepairing(System.nanoTime());
-    List<Replica> all = List.copyOf(replicas.values());
-    List<LeaderShares.Led> led = all.stream().flatMap(it -> it.asLed(repairs).stream()).toList();
-    long due = all.stream().filter(it -> it.placed().indexOf(links.self()) == 0).count();
-    vitals
-        .share(led, (int) due)
-        .forEach(
-            (group, node) ->
-                Optional.ofNullable(replicas.get(group)).ifPresent(it -> it.offerTo(node)));
   }
 
   /** During a move, every placed node may be new or dead. */
