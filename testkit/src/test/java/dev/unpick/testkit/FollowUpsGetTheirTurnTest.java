@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What comes after a repair needs no quiet moment, and no service that it does not reach. */
@@ -109,6 +110,28 @@ final class FollowUpsGetTheirTurnTest {
     revokeIdleAgentsUntil(() -> !unpick.exists(south.shipped, "p"), 1);
 
     assertThat(unpick.exists(south.shipped, "p")).isFalse();
+  }
+
+  /** The voids leave 24 at a time, so the answers come in twenty lots over six seconds. */
+  @Test
+  void resultsThatKeepComingShareTheirFollowUps() {
+    int parcels = 480;
+    for (int parcel = 0; parcel < parcels; parcel++) {
+      unpick.as("bot").call(south.ship, new Parcel("p" + parcel));
+    }
+    cluster.setConditions(
+        new Conditions() {
+          @Override
+          public long receiverDelay(int group) {
+            return 150_000;
+          }
+        });
+
+    unpick.startRevoking("bot");
+    run(8000);
+
+    assertThat(IntStream.range(0, parcels)).noneMatch(it -> unpick.exists(south.shipped, "p" + it));
+    assertThat(unpick.repairs()).hasSizeLessThan(7);
   }
 
   @Test

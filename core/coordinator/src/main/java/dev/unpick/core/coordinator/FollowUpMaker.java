@@ -1,10 +1,15 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Report;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Quota;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,11 +38,22 @@ final class FollowUpMaker {
   /** A follow-up outdates every plan, so they are rarer while somebody may be reading one. */
   private static final long FOLLOW_UP_BESIDE_PLANS_MICROS = 60_000_000;
 
+  /**
+   * A follow-up costs every partition an epoch and a review, and holds back the postings of those
+   * that it touches. So it waits this long for each result that could still join it.
+   */
+  private static final long GATHER_MICROS_PER_RESULT = 10_000;
+
+  private static final long LONGEST_GATHERING_MICROS = 30_000_000;
+
   private final RepairStore repairStore;
   private final Reports reports;
 
   /** By partition, the repairs that may have its {@link CoordinatorState#followUpsUnderWay}. */
   private final Map<Integer, List<Long>> underWay = new HashMap<>();
+
+  /** Since when a follow-up has waited only for further results, or 0. */
+  private final Register<Long> gatheringSince;
 
   private long lastApplied;
   private long lastQuiet;
@@ -47,7 +63,9 @@ final class FollowUpMaker {
 
   private boolean lastPageWasFull;
 
-  FollowUpMaker(RepairStore repairStore, Reports reports, long now) {
+  FollowUpMaker(Staging staging, RepairStore repairStore, Reports reports, long now) {
+    gatheringSince =
+        staging.register(Spaces.CONTROL, Tables.Control.GATHERING_SINCE, Codec.NUMBER, 0L);
     this.repairStore = repairStore;
     this.reports = reports;
     lastQuiet = now;
@@ -68,7 +86,37 @@ final class FollowUpMaker {
         repairStore.openIds().size() > repairStore.approved().size()
             && sinceLast < FOLLOW_UP_BESIDE_PLANS_MICROS
             && !(isQuiet && (lastPageWasFull || hasFullPage()));
-    return (isQuiet || isOverdue) && !sparesPlans && followUp(now);
+    return (isQuiet || isOverdue) && !sparesPlans && !gathers(now) && followUp(now);
+  }
+
+  private boolean gathers(long now) {
+    long awaited = 0;
+    boolean isAsked = false;
+    for (int partition : reports.partitions()) {
+      Report report = reports.of(partition);
+      if (report != null) {
+        // A partition counts one more while a review may yet free some.
+        awaited += Math.max(0, report.awaitedResults() - 1);
+        isAsked |= asks(partition, report);
+      }
+    }
+    long since = gatheringSince.get() == 0 ? now : gatheringSince.get();
+    long patience = Math.min(awaited * GATHER_MICROS_PER_RESULT, LONGEST_GATHERING_MICROS);
+    boolean gathers = isAsked && Math.abs(now - since) < patience;
+    // A new leader's stored reports may ask for nothing.
+    if (isAsked && gatheringSince.get() != (gathers ? since : 0)) {
+      gatheringSince.set(gathers ? since : 0);
+    }
+    return gathers;
+  }
+
+  /** Whether a partition has verdicts that no follow-up has, and none under way. */
+  private boolean asks(int partition, Report report) {
+    CoordinatorState state = repairStore.coordinatorState();
+    return !report.followUps().isEmpty()
+        && !state.followUpsUnderWay.containsKey(partition)
+        && report.firstFollowUp() + report.followUps().size()
+            > state.followUpsTaken.getOrDefault(partition, 0L);
   }
 
   /** A new leader does not know whose an open follow-up is, and takes it for everybody's. */
@@ -111,10 +159,7 @@ final class FollowUpMaker {
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
       long taken = repairStore.coordinatorState().followUpsTaken.getOrDefault(partition, 0L);
-      if (!room.isSpent()
-          && !repairStore.coordinatorState().followUpsUnderWay.containsKey(partition)
-          && report != null
-          && report.firstFollowUp() + report.followUps().size() > taken) {
+      if (!room.isSpent() && report != null && asks(partition, report)) {
         // A report starts past what was taken if the coordinator has lost that.
         int skipped = (int) Math.max(0, taken - report.firstFollowUp());
         verdicts.addAll(report.followUps().subList(skipped, report.followUps().size()));
