@@ -298,8 +298,10 @@ final class Reports {
       if (report.callees() != null && !report.callees().equals(callees(partition))) {
         callees.put(partition, report.callees());
       }
-      // The next leader's reviews go by that, if the partition is down by then.
-      if (last == null || !report.reviews().hasSameSources(last.reviews())) {
+      // The next leader's reviews and expiry go by these, if the partition is down by then.
+      if (last == null
+          || !report.reviews().hasSameSources(last.reviews())
+          || report.firstClock() != last.firstClock()) {
         stored.put(partition, report);
       }
       if (report.drafts().stream().anyMatch(Report.Progress::isPromise)) {
