@@ -67,4 +67,24 @@ The databases took turns in a shuffled order, on a machine that others kept busy
 With the turn's function called for each row, the three had cost 1.8, 1.3 and 1.2 times what they did in 0.7.0. Tables that no rule joins take no turn.
 Taking one only when a column that a rule reads has changed would spare the first row, but a trigger that names a column stops migrations from changing its type.
 
+### Winning some of it back
+
+A later run, with the guide's derived columns, gave these medians of 41 shuffled rounds. Each is the share of the throughput of a database that is not attached, by the server's CPU time.
+
+| | One update of an item | An order of one line | Of 20 lines |
+|---|---|---|---|
+| 0.7.0 | 58% | 60% | 67% |
+| With the turn, as above | 27% | 42% | 57% |
+| And with its snapshot, and commands' numbers in every insert and delete | 24% | 38% | 53% |
+| **Now:** the capture queues the turn itself, its functions have no `SET`, and only partitions record commands | 30% | 45% | 59% |
+
+With no turn at all, an earlier round of the third had 53%, 51% and 63%. What is left is the turn's three writes, and none of these ways to spare them is sound:
+
+| Option | Why not |
+|---|---|
+| No turn. Every entry has its snapshot, and writers go behind those who saw them open | Under repeatable read a snapshot proves nothing about now, so N4408 would be back there. And two that saw each other open have no order |
+| One step in place of two (38% for one update, with no cleaning up) | `SET CONSTRAINTS` and the application's deferred checks would come after the turn |
+| A trigger for each statement | It does not fire for a write through a parent table |
+| No turn for an update that changes no column that a rule reads | It needs a function for each table that names its columns, and so fails writes after a migration that no event trigger saw. It would help no order. Not built |
+
 The old trigger's table had the name of a sequence of 0.5.0. In a database that came from that release, it was therefore never made. The new one has another name.

@@ -31,33 +31,45 @@ end $$;
 -- until then. So it does if its key is deferrable, since that check can wait for another transaction.
 -- The deferred triggers are on a table of their own, since PostgreSQL refuses to alter one that has a
 -- trigger pending. The first only queues the second, which then outlasts the application's own deferred
--- triggers and a SET CONSTRAINTS.
-create or replace function unpick.take_turn() returns trigger language plpgsql security definer
-set search_path = pg_catalog, pg_temp set enable_seqscan = off as $$
-declare
-  due text := current_setting('unpick.turn', true);
-  place bigint;
+-- triggers and a SET CONSTRAINTS. Settings cost time, so these run under their caller's search_path, and
+-- qualify every name. In a transaction that has been made read-only, the last write's turn has to do.
+create or replace function unpick.await_turn() returns text language plpgsql as $$
 begin
-  if current_setting('transaction_read_only')::boolean then
-    -- It has been made so since its last write, whose turn has to do.
-    return null;
-  elsif tg_relid <> 'unpick.due_turns'::regclass then
-    -- A subscription may not fire deferred triggers. Only a key is worth that risk, and its trigger has no argument.
-    if due is distinct from 'due' and (tg_nargs = 0 or current_setting('session_replication_role') <> 'replica') then
-      due := set_config('unpick.turn', 'due', true);
-      insert into unpick.due_turns default values;
-    end if;
-  elsif tg_op = 'INSERT' then
+  insert into unpick.due_turns default values;
+  return pg_catalog.set_config('unpick.turn', 'due', true);
+end $$;
+
+-- For deferrable keys. The capture itself awaits the turn of a table that rules read.
+create or replace function unpick.take_turn() returns trigger language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+begin
+  if current_setting('unpick.turn', true) is distinct from 'due' and not current_setting('transaction_read_only')::boolean then
+    perform unpick.await_turn();
+  end if;
+  return null;
+end $$;
+
+create or replace function unpick.put_turn_off() returns trigger language plpgsql security definer set enable_seqscan = off as $$
+begin
+  if pg_catalog.texteq(pg_catalog.current_setting('transaction_read_only'), 'off') then
     set constraints unpick.take_last_turn deferred;
-    delete from unpick.due_turns where ctid = new.ctid;
-  else
-    due := set_config('unpick.turn', '', true);
-    -- The snapshot is younger than the turn, so whoever it lacks commits after that.
-    place := pg_current_wal_insert_lsn() - '0/0';
+    delete from unpick.due_turns where ctid operator(pg_catalog.=) new.ctid;
+  end if;
+  return null;
+end $$;
+
+create or replace function unpick.take_last_turn() returns trigger language plpgsql security definer as $$
+declare
+  due pg_catalog.text := pg_catalog.set_config('unpick.turn', '', true);
+  -- The insert's snapshot is younger, so whoever that lacks commits after this.
+  place pg_catalog.int8 := pg_catalog.pg_current_wal_insert_lsn() operator(pg_catalog.-) '0/0'::pg_catalog.pg_lsn;
+begin
+  if pg_catalog.texteq(pg_catalog.current_setting('transaction_read_only'), 'off') then
     insert into unpick.inbox (turn, xid, at, statement, old, new, boot, began)
-      values (place, pg_current_xact_id(), clock_timestamp(), 'turn',
-        case current_setting('transaction_isolation') when 'read committed' then pg_current_snapshot()::text end,
-        case current_setting('session_replication_role') when 'replica' then '1' else '0' end, pg_postmaster_start_time(), now());
+      values (place, pg_catalog.pg_current_xact_id(), pg_catalog.clock_timestamp(), 'turn',
+        case when pg_catalog.texteq(pg_catalog.current_setting('transaction_isolation'), 'read committed')
+          then pg_catalog.concat(pg_catalog.pg_current_snapshot()) end,
+        case when pg_catalog.texteq(pg_catalog.current_setting('session_replication_role'), 'replica') then '1' else '0' end,
+        pg_catalog.pg_postmaster_start_time(), pg_catalog.now());
   end if;
   return null;
 end $$;
@@ -66,9 +78,9 @@ do $$
 begin
   if to_regclass('unpick.due_turns') is null then
     create unlogged table unpick.due_turns ();
-    create constraint trigger take_turn after insert on unpick.due_turns initially deferred for each row execute function unpick.take_turn();
+    create constraint trigger take_turn after insert on unpick.due_turns initially deferred for each row execute function unpick.put_turn_off();
     alter table unpick.due_turns enable always trigger take_turn;
-    create constraint trigger take_last_turn after delete on unpick.due_turns initially deferred for each row execute function unpick.take_turn();
+    create constraint trigger take_last_turn after delete on unpick.due_turns initially deferred for each row execute function unpick.take_last_turn();
     alter table unpick.due_turns enable always trigger take_last_turn;
   end if;
 end $$;
@@ -206,12 +218,13 @@ end $$;
 
 -- Three triggers with one body. Settings cost time, so only tables whose text depends on them get
 -- them. Two run under their caller's search_path, so the body qualifies every name.
--- A trigger has an argument if its table's key is deferrable.
+-- A trigger has one argument if its table's key is deferrable, and otherwise two if rules read its rows.
+-- A subscription may not fire deferred triggers, and only a key is worth that risk.
 do $do$
 declare
   entry constant text := $$row(
     pg_catalog.pg_current_wal_insert_lsn(), pg_catalog.clock_timestamp(), pg_catalog.pg_postmaster_start_time(), pg_catalog.now(),
-    tg_relid, old.ctid, new.ctid, tg_nargs::boolean or nested, pg_catalog.pg_trigger_depth() operator(pg_catalog.>) 1,
+    tg_relid, old.ctid, new.ctid, tg_nargs operator(pg_catalog.=) 1 or nested, pg_catalog.pg_trigger_depth() operator(pg_catalog.>) 1,
     unpick.admitted(), caller, pg_catalog.current_setting('unpick.receipts', true), %s)::unpick.entry$$;
   images constant text := $$pg_catalog.concat(old), pg_catalog.concat(new), pg_catalog.concat('@', pg_catalog.pg_relation_filenode(tg_relid))$$;
   updated constant text := $$pg_catalog.current_setting('search_path'), said, $$;
@@ -241,6 +254,8 @@ declare
         else
           change := %s;
         end if;
+      elsif pg_catalog.pg_partition_root(tg_relid) is null then
+        change := %s;
       else
         change := %s;
       end if;
@@ -249,9 +264,16 @@ declare
       else
         insert into unpick.small_entries values (pg_catalog.pg_current_xact_id(), change);
       end if;
+      if tg_nargs operator(pg_catalog.=) 2 then
+        if pg_catalog.texteq(pg_catalog.current_setting('unpick.turn', true), 'due') is not true
+            and pg_catalog.textne(pg_catalog.current_setting('session_replication_role'), 'replica') then
+          said := unpick.await_turn();
+        end if;
+      end if;
       return new;
     end$$,
-    format(entry, updated || $$images[1], images[2], pg_catalog.concat(images[3], '@', pg_catalog.pg_relation_filenode(tg_relid))$$), format(entry, updated || images), format(entry, commanded || images));
+    format(entry, updated || $$images[1], images[2], pg_catalog.concat(images[3], '@', pg_catalog.pg_relation_filenode(tg_relid))$$), format(entry, updated || images),
+    format(entry, 'null, null, ' || images), format(entry, commanded || images));
 begin
   execute format('create or replace function unpick.capture_plain() returns trigger language plpgsql security definer as %L', body);
   execute format($$create or replace function unpick.capture_dated() returns trigger language plpgsql security definer ${PINNED} as %L$$, body);

@@ -28,7 +28,7 @@ begin
   if not (select pg_has_role(relowner, 'usage') and has_schema_privilege(relnamespace, 'usage') from pg_class where oid = target) then
     return;
   end if;
-  if not exists (select from pg_trigger where (tgrelid, tgname, tgfoid, tgnargs) = (target, called, runs, num_nonnulls(argument))) then
+  if not exists (select from pg_trigger where (tgrelid, tgname, tgfoid, tgnargs) = (target, called, runs, coalesce(cardinality(string_to_array(argument, ',')), 0))) then
     execute format('create or replace trigger %I %s execute function %s(%s)', called, format(fires, target), runs, argument);
   end if;
   if exists (select from pg_trigger where (tgrelid, tgname) = (target, called) and tgenabled <> 'A') then
@@ -73,11 +73,11 @@ begin
   if not rewriting then
     if kind = 'r' then
       perform unpick.keep_trigger(target, '!unpick', 'after insert or update or delete on %s for each row', on_write,
-        case when deferring then 'deferrable_key' end);
-      if deferring or is_source then
+        case when deferring then 'deferrable_key' when is_source then 'read, by_rules' end);
+      if deferring then
         perform unpick.keep_trigger(target, '~unpick',
           'after insert or update or delete on %s for each row when (current_setting(''unpick.turn'', true) is distinct from ''due'')',
-          'unpick.take_turn', case when not deferring then 'source' end);
+          'unpick.take_turn');
       elsif watched and exists (select from pg_trigger where (tgrelid, tgname) = (target, '~unpick')) then
         execute format('drop trigger "~unpick" on %s', target);
       end if;
