@@ -88,3 +88,17 @@ With no turn at all, an earlier round of the third had 53%, 51% and 63%. What is
 | No turn for an update that changes no column that a rule reads | It needs a function for each table that names its columns, and so fails writes after a migration that no event trigger saw. It would help no order. Not built |
 
 The old trigger's table had the name of a sequence of 0.5.0. In a database that came from that release, it was therefore never made. The new one has another name.
+
+## The check
+
+`RandomNightsTest` plays wrong prices, long sums, large and renumbering billing runs, time zones, overlapping commits, a migration, a wrong clock, a restore and a take-over in a random order.
+After the repair, rows and cards must be those of a second database that never got the agent's work, but for long sums that a decision names. CI runs 3 seeds, and 30 passed with `-DnightSeeds=30`.
+
+| Fault | Seeds that failed, of 3 |
+|---|---|
+| `restored-bill-runs-as-new` | 3, on the cards before the repair |
+| `rule-takes-todays-value` | 3, on the same |
+| The adapter from before `MissedTurns` | 2 |
+| No notices about untried sums | None. Its long sums are asked about in the plan, so only `UnknownSumsTest` covers notices |
+
+It revokes once, at the end, so no restore there loses a repair.
