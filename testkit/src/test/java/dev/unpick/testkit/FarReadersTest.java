@@ -7,6 +7,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
+import dev.unpick.model.view.Amendment;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -75,20 +77,7 @@ final class FarReadersTest {
         IntStream.range(0, LINES / width).mapToObj(n -> new Page(KEY, n * width, width)).toList();
     pages.forEach(page -> unpick.as("ann").call(write, page));
     (backwards ? pages.reversed() : pages).forEach(page -> unpick.as("ann").call(add, page));
-    unpick
-        .cluster()
-        .setConditions(
-            new Conditions() {
-              @Override
-              public long memory(int group) {
-                return 256 << 10;
-              }
-
-              @Override
-              public void visited(int group, int visits) {
-                visited += visits;
-              }
-            });
+    shortenMemory();
 
     var repair = unpick.startRevoking("bot");
     for (int third = 1; third <= 2; third++) {
@@ -103,16 +92,50 @@ final class FarReadersTest {
         .allMatch(
             page ->
                 Long.valueOf(5L * width).equals(unpick.get(cents, KEY + "/total" + page.first())));
-    assertThat(mostLoggedBytes()).isBetween(1L, (long) LINES * KEY.length() / 4);
+    assertThat(mostLoggedBytes(Tables.Epoch.QUEUE)).isBetween(1L, (long) LINES * KEY.length() / 4);
   }
 
-  /** The queue's log has all that a leader holds of it, and that a new one loads. */
-  private long mostLoggedBytes() {
+  @Test
+  void soDoTheSweepsOfManyAmendments() {
+    unpick.as("ann").insert(row, KEY, Map.of("cents", 5));
+    unpick.settleAfterEachWrite(false);
+    Amendment[] undos =
+        IntStream.range(0, LINES / 2)
+            .mapToObj(line -> unpick.as("ann").call(write, new Page(KEY, line, 1)).action())
+            .map(Amendment::undo)
+            .toArray(Amendment[]::new);
+    shortenMemory();
+
+    unpick.amend(undos);
+
+    assertThat(IntStream.range(0, undos.length)).noneMatch(it -> unpick.exists(row, KEY + "/" + it));
+    assertThat(mostLoggedBytes(Tables.Epoch.SWEEPS)).isBetween(1L, 8L * undos.length);
+  }
+
+  private void shortenMemory() {
+    unpick
+        .cluster()
+        .setConditions(
+            new Conditions() {
+              @Override
+              public long memory(int group) {
+                return 256 << 10;
+              }
+
+              @Override
+              public void visited(int group, int visits) {
+                visited += visits;
+              }
+            });
+  }
+
+  /** A queue's log has all that a leader holds of it, and that a new one loads. */
+  private long mostLoggedBytes(char tag) {
     var sizes = new HashMap<ByteBuffer, Integer>();
     long most = 0;
     for (Batch batch : partition.log()) {
       for (Batch.Put put : batch.puts()) {
-        if (Spaces.isOfEpoch(put.space()) && put.key()[0] == Tables.Epoch.QUEUE) {
+        if (Spaces.isOfEpoch(put.space()) && put.key()[0] == tag) {
           byte[] value = put.value();
           sizes.compute(ByteBuffer.wrap(put.key()), (_, _) -> value == null ? null : value.length);
         }

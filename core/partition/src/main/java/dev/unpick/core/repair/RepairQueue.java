@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The visits that are still to be made. The first are held in memory by key, and logged. Past its
- * budget the rest are {@link FarVisits}, of which their keys know nothing. So no job drafts as far
+ * budget the rest are in a {@link FarEnd}, of which their keys know nothing. So no job drafts as far
  * as those, and no key begins to switch while there are any.
  */
 final class RepairQueue {
@@ -35,7 +35,7 @@ final class RepairQueue {
   private final UsedCells used;
   private final MemoryBudget memoryBudget;
   private final PendingLog<Queued> log;
-  private final FarVisits far;
+  private final FarEnd<Queued> far;
   private final int ample;
 
   /** Every visit, those that jobs have taken included. */
@@ -95,13 +95,13 @@ final class RepairQueue {
     used = new UsedCells(staging, epoch);
     ample = AMPLE_PER_SLICE_STEP * settings.sliceSteps();
     log = new PendingLog<>(staging, Spaces.ofEpoch(epoch), Tables.Epoch.QUEUE, Queued.CODEC);
-    far = new FarVisits(staging, epoch);
+    far = new FarEnd<>(staging, Spaces.ofEpoch(epoch), Tables.Epoch.FAR_VISITS, Queued.CODEC);
     var recovered = new ArrayList<PendingLog.Entry<Queued>>();
     log.recover(recovered::add);
     for (PendingLog.Entry<Queued> entry : recovered) {
       if (!entry.item().position.isBefore(far.first())) { // A job had taken it.
         log.release(entry);
-        far.add(entry.item().key, entry.item().position, entry.item().visit, true);
+        addFar(entry.item().key, entry.item().position, entry.item().visit, true);
         continue;
       }
       OpenKey key = keys.open(entry.item().key);
@@ -123,7 +123,7 @@ final class RepairQueue {
     if (position.isBefore(far.first())) {
       hold(keys.open(key), position, visit, false);
     } else {
-      far.add(key, position, visit, false);
+      addFar(key, position, visit, false);
     }
   }
 
@@ -132,8 +132,22 @@ final class RepairQueue {
     if (position.isBefore(far.first())) {
       hold(key, position, visit, older);
     } else {
-      far.add(key.name, position, visit, older);
+      addFar(key.name, position, visit, older);
     }
+  }
+
+  private void addFar(String key, Position position, Visit visit, boolean older) {
+    var visits = new ArrayList<Queued>(1);
+    Visit merged = visit;
+    for (Queued other : far.at(position)) {
+      if (other.key.equals(key)) {
+        merged = other.visit.plus(visit, older);
+      } else {
+        visits.add(other);
+      }
+    }
+    visits.add(new Queued(key, position, merged.unloaded()));
+    far.put(position, visits);
   }
 
   private void hold(OpenKey key, Position position, Visit visit, boolean older) {
@@ -291,8 +305,8 @@ final class RepairQueue {
     emptied.clear();
     // Visits that jobs have taken may lie beyond the far ones, and must not keep those waiting.
     if (hasFarVisits() && (weight < mostHeld() / 4 || !pending.hasAnyBefore(far.first()))) {
-      for (Queued next :
-          far.removeFirst(Quota.ofBytes(Math.clamp(mostHeld() / 4, 1, Quota.PAGE_BYTES)))) {
+      var page = Quota.ofBytes(Math.clamp(mostHeld() / 4, 1, Quota.PAGE_BYTES));
+      for (Queued next : far.removeFirst(page, queued -> queued.visit.weight())) {
         hold(keys.open(next.key), next.position, next.visit, false);
       }
     }
@@ -325,7 +339,7 @@ final class RepairQueue {
       return; // A job has it.
     }
     release(key.queue.removeLast());
-    far.add(key.name, queued.position, queued.visit, false);
+    addFar(key.name, queued.position, queued.visit, false);
     if (key.queue.isEmpty()) {
       key.queue = null;
       review(key);
@@ -373,7 +387,7 @@ final class RepairQueue {
   }
 
   /** Working a full queue off may itself add to it without bound. */
-  private long mostHeld() {
+  long mostHeld() {
     return Math.min(2 * budget(), memoryBudget.mostQueuedVisits());
   }
 

@@ -16,16 +16,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the actions that a ruling or a notice names, whose keys are not known until they are read,
- * and queues them. Sweeps over the same term merge where they overlap.
+ * and queues them. Sweeps over the same term merge where they overlap. They may take as much memory
+ * as the queue, and the rest lie in the store.
  */
 final class Sweeps {
   private static final int SEEDS_PER_SLICE_STEP = 16;
+  private static final int SWEEP_BYTES = 384;
 
   private final History history;
   private final Staging staging;
@@ -34,6 +37,7 @@ final class Sweeps {
   private final Jobs jobs;
   private final Overtaker overtaker;
   private final PendingLog<Sweep> log;
+  private final FarEnd<Sweep> far;
   private final int seedsPerJob;
   private final TreeSet<Open> all = new TreeSet<>();
   private final Map<Long, Open> latestIdle = new HashMap<>();
@@ -81,6 +85,7 @@ final class Sweeps {
     seedsPerJob = SEEDS_PER_SLICE_STEP * settings.sliceSteps();
     log = new PendingLog<>(staging, space, Tables.Epoch.SWEEPS, Sweep.CODEC);
     log.recover(entry -> file(entry, 0));
+    far = new FarEnd<>(staging, space, Tables.Epoch.FAR_SWEEPS, Sweep.CODEC);
   }
 
   /** The listener hears of each action that is found, and whether notices may have led to it. */
@@ -122,13 +127,16 @@ final class Sweeps {
 
   /** The end if there are none. */
   Position lowMark() {
-    return all.isEmpty() ? Position.END : all.first().entry.item().after();
+    return all.isEmpty() ? far.first() : Position.min(far.first(), all.first().entry.item().after());
   }
 
   /**
    * A job to find some actions for the earliest sweeps that are before a position, if any can go.
    */
   Jobs.@Nullable Job next(Position end, int most, long through) {
+    if (far.first().isBefore(end) && !hasAJobBefore(far.first())) {
+      far.removeFirst(Quota.page(seedsPerJob), _ -> SWEEP_BYTES).forEach(this::add);
+    }
     var taken = new ArrayList<Open>();
     for (Open open : all) {
       if (!open.entry.item().after().isBefore(end)
@@ -147,6 +155,16 @@ final class Sweeps {
         : new SweepJob(taken, Math.clamp(most, taken.size(), seedsPerJob), through);
   }
 
+  /** Whether enough for one job are in memory and idle, up to a position. */
+  private boolean hasAJobBefore(Position bound) {
+    return all.stream()
+            .takeWhile(open -> !bound.isBefore(open.entry.item().after()))
+            .filter(open -> !open.busy)
+            .limit(seedsPerJob)
+            .count()
+        == seedsPerJob;
+  }
+
   /** A job that began too early to find a verdict may be making the very call that it is about. */
   private long readyThrough(Sweep sweep) {
     return sweep.mask() == 0 && !sweep.after().isLive()
@@ -156,7 +174,37 @@ final class Sweeps {
 
   /** Call it before each seal. */
   void flush() {
+    storeFarEnd();
     log.flush();
+  }
+
+  /**
+   * Those of one position go together, and keep their order. The first position's stay, or one that
+   * waits for a commit could be loaded and made to wait again for ever.
+   */
+  private void storeFarEnd() {
+    long excess = all.size() - queue.mostHeld() / SWEEP_BYTES;
+    if (excess <= 0) {
+      return;
+    }
+    Position first = lowMark();
+    var leaving = new TreeMap<Position, List<Open>>();
+    for (Open open : all.reversed()) {
+      Position after = open.entry.item().after();
+      if (!first.isBefore(after) || (excess-- <= 0 && !leaving.containsKey(after))) {
+        break;
+      }
+      if (!open.busy) {
+        leaving.computeIfAbsent(after, _ -> new ArrayList<>()).add(open);
+      }
+    }
+    leaving.forEach(
+        (position, last) -> {
+          var sweeps = new ArrayList<>(far.at(position));
+          last.reversed().forEach(open -> sweeps.add(open.entry.item()));
+          last.forEach(this::remove);
+          far.put(position, sweeps);
+        });
   }
 
   private final class SweepJob implements Jobs.Job {
