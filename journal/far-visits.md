@@ -19,13 +19,18 @@ Only the last was built.
 
 ## The rules
 
-- Past twice the weight at which the queue is full, the last visits that no job has go to `FarVisits`, all of a position together. The lowest position always stays.
+- Past twice the weight at which the queue is full, the last visits that no job has go to a `FarEnd`, all of a position together. The lowest position always stays.
 - From then on a visit at or beyond the first stored position goes straight there. So each visit is in one place, and a later offer still replaces an earlier one.
 - They come back a page at a time, when the queue has shrunk to a quarter of that. The visit that passes a bound stays, so a large one is not stored and loaded in turn.
 - A key does not know of its stored visits, so it can leave the heap too. In return no key begins to switch while there are any. Drafts are not final then anyway, except in an outage, which waits for them.
 
 A visit's weight now counts its cursors, so an ordinary queue is full somewhat sooner.
 A queue that is paced, as behind a scout, could grow to 48 MB in each partition. It now has the same bound in the heap as any other.
+
+## Sweeps
+
+Each notice and each amendment waits as a sweep, of about 400 bytes, until a job has found its actions. Messages go first, so sweeps pile up: a partition that had looked up 500,000 changed rows held 89,536. No node died of that in these runs, but nothing bounded it.
+Their far end now lies in the store too, under the same bound. Giving sweeps the first turn, or holding messages back, would have changed the order of work in every large repair. This changes none.
 
 ## Measured
 
