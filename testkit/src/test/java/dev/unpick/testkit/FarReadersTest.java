@@ -108,7 +108,8 @@ final class FarReadersTest {
 
     unpick.amend(undos);
 
-    assertThat(IntStream.range(0, undos.length)).noneMatch(it -> unpick.exists(row, KEY + "/" + it));
+    assertThat(IntStream.range(0, undos.length))
+        .noneMatch(it -> unpick.exists(row, KEY + "/" + it));
     assertThat(mostLoggedBytes(Tables.Epoch.SWEEPS)).isBetween(1L, 8L * undos.length);
   }
 

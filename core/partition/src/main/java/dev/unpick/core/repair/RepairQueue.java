@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The visits that are still to be made. The first are held in memory by key, and logged. Past its
- * budget the rest are in a {@link FarEnd}, of which their keys know nothing. So no job drafts as far
- * as those, and no key begins to switch while there are any.
+ * budget the rest are in a {@link FarEnd}, of which their keys know nothing. So no job drafts as
+ * far as those, and no key begins to switch while there are any.
  */
 final class RepairQueue {
 

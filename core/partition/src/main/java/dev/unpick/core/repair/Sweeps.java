@@ -127,7 +127,9 @@ final class Sweeps {
 
   /** The end if there are none. */
   Position lowMark() {
-    return all.isEmpty() ? far.first() : Position.min(far.first(), all.first().entry.item().after());
+    return all.isEmpty()
+        ? far.first()
+        : Position.min(far.first(), all.first().entry.item().after());
   }
 
   /**
