@@ -51,7 +51,7 @@ public final class Coordinator implements Machine {
   /** For each so many partitions its caches are larger by the usual size, to hold a row of each. */
   private static final int PARTITIONS_PER_CACHE = 500;
 
-  private static final long QUIET_MICROS_PER_PARTITION = 20;
+  private static final long QUIET_MICROS_PER_PARTITION = 50;
   private static final long QUIET_STEP_MICROS = 50_000;
 
   private final Catalog catalog;

@@ -23,11 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for a partition that a repair keeps busy, so that thousands fit into a test. It drafts
- * for a fixed time, writes to its peers meanwhile, rests under the seal, and then switches.
+ * for a fixed time, finding nothing in the first half, writes to its peers meanwhile, rests under
+ * the seal, and then switches.
  */
 final class BusyPartition {
   static final long DRAFTING_MICROS = 1_000_000;
   private static final long SWITCHING_MICROS = 200_000;
+
+  /** One in a hundred takes this long, so that the end has a tail. */
+  private static final long SLOW_SWITCHING_MICROS = 1_000_000;
+
   private static final ReviewStatus.Part NO_REVIEW = new ReviewStatus.Part(false, Version.NONE);
   private static final byte[] FOOTING =
       Lineage.Footing.CODEC.encode(
@@ -86,7 +91,9 @@ final class BusyPartition {
       sealedAt = now;
     }
     if (drive.seal() == Directive.Drive.FINAL) {
-      switchedAt = Math.min(switchedAt, now + SWITCHING_MICROS);
+      switchedAt =
+          Math.min(
+              switchedAt, now + (number % 100 == 0 ? SLOW_SWITCHING_MICROS : SWITCHING_MICROS));
     }
   }
 
@@ -142,7 +149,10 @@ final class BusyPartition {
     if (drafting) {
       peers.forEach(peer -> writeTo(peer, mark));
     }
-    var actions = Map.of("buy", new Tally.Actions(0, reports, 0, 0L));
+    Map<String, Tally.Actions> actions =
+        now - begunAt < DRAFTING_MICROS / 2
+            ? Map.of()
+            : Map.of("buy", new Tally.Actions(0, reports, 0, 0L));
     return new Report.Progress(
         drive.epoch(),
         rulings,
