@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * How far each node has uploaded. Its last log file says that. The object in {@code heads/} only
- * saves a search: it is overwritten, so an upload that arrives late can set it back.
+ * saves a search: it is overwritten, so an upload that arrives late can set it back. The mark in
+ * {@code last/} has a new name each time, and shows if that file is missing too.
  */
 record Heads(Incarnation source) {
   /** The progress of the groups that a node has led, as of its log file of that time. */
@@ -50,7 +51,17 @@ record Heads(Incarnation source) {
 
   /** Throws if a log file that only itself could tell of may have writes from after a time. */
   void requireReadableAfter(long time) {
-    logsAfter(noted()).stream().filter(log -> log.time() > time).forEach(source::indexOf);
+    List<Head> noted = noted();
+    Stream<LogFile> marked =
+        source.markedLogs().stream()
+            .filter(
+                log ->
+                    noted.stream()
+                        .noneMatch(it -> it.node().equals(log.node()) && it.time() >= log.time()));
+    Stream.concat(logsAfter(noted).stream(), marked)
+        .filter(log -> log.time() > time)
+        .distinct()
+        .forEach(source::indexOf);
   }
 
   /** What a node's log says, whatever is noted. */

@@ -249,6 +249,19 @@ public final class Incarnation {
     store.delete(keys.of(log));
   }
 
+  /** The log files that nodes have marked as their last, whether or not they are there. */
+  List<LogFile> markedLogs() {
+    return logsNamedIn(keys.in("last"));
+  }
+
+  void mark(LogFile log) {
+    store.put(keys.markOf(log), new byte[0]);
+  }
+
+  void unmark(LogFile log) {
+    store.delete(keys.markOf(log));
+  }
+
   /** Those from a time on, oldest first. Each hour is listed only when the stream reaches it. */
   Stream<LogFile> logsFrom(long time) {
     return list(keys.in("log")).stream()
@@ -273,7 +286,11 @@ public final class Incarnation {
   }
 
   private List<LogFile> logsIn(String hour) {
-    return list(keys.in("log", hour)).stream()
+    return logsNamedIn(keys.in("log", hour));
+  }
+
+  private List<LogFile> logsNamedIn(String folder) {
+    return list(folder).stream()
         .map(log -> new LogFile(number(log, 0), number(log, 1), (int) number(log, 2), rest(log, 3)))
         .toList();
   }
@@ -407,6 +424,7 @@ public final class Incarnation {
     }
     deleteIn(keys.in("log"), hour -> number(hour, 0) < time / HOUR_MICROS);
     deleteIn(keys.in("gaps"), gap -> number(gap, 1) < time);
+    deleteIn(keys.in("last"), mark -> number(mark, 0) < time);
     var superseded = new HashSet<String>();
     for (WallTimes.Note note : clockNotes().reversed()) {
       if (note.commitMicros() < time && !superseded.add(note.node())) {
@@ -419,7 +437,7 @@ public final class Incarnation {
   void deleteAll() {
     addGap(0, Long.MAX_VALUE);
     store.delete(keys.in("parent"));
-    Stream.of("log", "bases", "stores", "files", "clocks", "nodes", "heads", "gaps")
+    Stream.of("log", "bases", "stores", "files", "clocks", "last", "nodes", "heads", "gaps")
         .forEach(
             folder ->
                 deleteTree(keys.in(folder), List.of("log", "bases", "stores").contains(folder)));

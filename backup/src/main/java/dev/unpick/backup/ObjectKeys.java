@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * <pre>
  * heads/NODE                        a copy of the head in its last log; see {@link Heads}
  * nodes/NODE                        empty; it shows that a head is missing
+ * last/TIME-OFFSET-BYTES-NODE       empty; it shows that a node's last log is missing
  * clocks/TIME-LEAD-WATCH-NODE       empty; a {@link WallTimes.Note}
  * log/HOUR/TIME-OFFSET-BYTES-NODE   a {@link LogFile}
  * bases/GROUP/TIME-CHAIN            a {@link Base}
@@ -37,6 +38,7 @@ record ObjectKeys(String name) {
       Map.of(
           "heads", forms(NODE),
           "nodes", forms(NODE),
+          "last", forms("#-#-#-" + NODE),
           "clocks", forms("#-#-#-" + NODE),
           "log", forms("#", "#-#-#-" + NODE),
           "bases", forms("#", "#-#"),
@@ -54,10 +56,15 @@ record ObjectKeys(String name) {
   }
 
   String of(LogFile log) {
-    return in(
-        "log",
-        sortable(log.time() / HOUR_MICROS),
-        sortable(log.time()) + "-" + log.indexOffset() + "-" + log.indexBytes() + "-" + log.node());
+    return in("log", sortable(log.time() / HOUR_MICROS), nameOf(log));
+  }
+
+  String markOf(LogFile log) {
+    return in("last", nameOf(log));
+  }
+
+  private static String nameOf(LogFile log) {
+    return sortable(log.time()) + "-" + log.indexOffset() + "-" + log.indexBytes() + "-" + log.node();
   }
 
   String of(WallTimes.Note note) {

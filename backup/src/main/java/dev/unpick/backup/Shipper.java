@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -182,6 +183,7 @@ public final class Shipper {
         target.deleteLog(log);
         return false; // As after a put that failed. The next round goes back with the store.
       }
+      LogFile previous = lastLog;
       lastLog = log;
       written.forEach(GroupShipment::shipped);
       head.putAll(groups);
@@ -190,10 +192,27 @@ public final class Shipper {
         target.enrol(node);
         isEnrolled = true;
       }
+      markAsLast(log, previous);
       return file.hasLeftSome();
     } finally {
       Files.deleteIfExists(path);
     }
+  }
+
+  /** A mark that a failure or a late upload leaves behind is harmless, and expires with its log. */
+  private void markAsLast(LogFile log, @Nullable LogFile previous) {
+    target.mark(log);
+    if (previous != null) {
+      target.unmark(previous);
+    } else {
+      unmarkAll(it -> !it.equals(log));
+    }
+  }
+
+  private void unmarkAll(Predicate<LogFile> outdated) {
+    target.markedLogs().stream()
+        .filter(it -> it.node().equals(node) && outdated.test(it))
+        .forEach(target::unmark);
   }
 
   /** Whether a new file went into the store that this round began with. */
@@ -218,6 +237,7 @@ public final class Shipper {
         .anyMatch(it -> it.node().equals(node) && it.time() > stored.time())) {
       target.putHead(stored);
     }
+    unmarkAll(it -> it.time() > stored.time());
     forget();
   }
 

@@ -162,7 +162,7 @@ class BackupTest {
     cluster.ship(0);
     cluster.ship(1);
 
-    assertThat(store.bytesByKey).as("a log file and a head for each node").hasSize(4);
+    assertThat(store.bytesByKey).as("each node's log file, head, new mark and old one").hasSize(8);
     assertThat(cluster.backup.latestCut().micros()).isGreaterThanOrEqualTo(cluster.now);
   }
 

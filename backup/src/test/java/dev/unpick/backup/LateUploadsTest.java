@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.backup.objects.BackupException;
-import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -137,8 +136,7 @@ class LateUploadsTest {
             .toList()
             .getLast());
 
-    KnownBug.stillBreaks(
-        () -> assertThatThrownBy(cluster.backup::latestCut).hasMessageContaining("--at"));
+    assertThatThrownBy(cluster.backup::latestCut).hasMessageContaining("--at");
   }
 
   private void assertLatestHas(long write) {
