@@ -1,6 +1,7 @@
 package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
@@ -17,8 +18,10 @@ import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Money that still ends wrong after a loss. */
+/** Money that a loss has put out of sight. */
 final class OpenLossBugsTest extends RestoredBank {
   @Test
   void aLiveEffectIsNotSentBesideWhatALostRepairSentInItsPlace() {
@@ -36,8 +39,9 @@ final class OpenLossBugsTest extends RestoredBank {
     KnownBug.stillBreaks(() -> assertThat(unpick.receivers().standing(WIRE)).hasSize(1));
   }
 
-  @Test
-  void aTrueHappenedIsNotMadeFalseByTheRedo() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTrueHappenedIsNotMadeFalseByTheRedo(boolean isInTime) {
     var shop = new TillAndLedger();
     TestCluster test = shop.unpick;
     shop.sell("clerk", "a");
@@ -54,13 +58,20 @@ final class OpenLossBugsTest extends RestoredBank {
     var asked = Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging)).getFirst();
     assertThat(test.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1);
 
-    inspector.decide(
-        DecisionOrder.of("happened", "It stands", List.of(asked.id())).asSeen(asked.seen()));
+    var stands = DecisionOrder.of("happened", "It stands", List.of(asked.id()));
+    if (isInTime) {
+      inspector.decide(stands.asSeen(asked.seen()));
+    }
     shop.ledger.holdRepair(false);
     test.advance(Duration.ofSeconds(10));
 
     assertThat(shop.posted()).isEqualTo("aP");
-    KnownBug.stillBreaks(
-        () -> assertThat(test.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1));
+    assertThatThrownBy(() -> inspector.decide(stands.asSeen(asked.seen())))
+        .hasMessageContaining("changed");
+    var again = Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging)).getFirst();
+    assertThat(again.detail()).contains("taken back since");
+    inspector.decide(DecisionOrder.of("send", "None", List.of(again.id())).asSeen(again.seen()));
+    test.advance(Duration.ofSeconds(10));
+    assertThat(test.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1);
   }
 }

@@ -18,6 +18,7 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
   /** Asks whether an earlier run of a new effect's action has sent it. */
   void askIfSentBefore(Entry entry, long now) {
     entry.doubts.mayHaveRunBefore();
+    reconciler.repeats.add(entry);
     if (entry.operation != null || kinds.of(entry) != null) {
       ask(entry, RAN_BEFORE, now);
     }

@@ -53,7 +53,9 @@ final class OutboxStore {
   /** Settled, but with a person's word that they are to be left. It holds no history. */
   private final EffectSets<Boolean> left;
 
-  private final EffectSets<String> corrections;
+  /** By the key of a correction that they share, or by a name from {@link Repeats}. */
+  final EffectSets<String> corrections;
+
   private final Register<Long> expiredBefore;
 
   /** For each resume of the partition, the time from which it may have lost its history. */

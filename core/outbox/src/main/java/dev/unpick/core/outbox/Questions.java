@@ -147,7 +147,8 @@ final class Questions {
         + (open != null && !isLast && open.isAdjustment()
             ? ". That adjustment is: " + open.payload()
             : "")
-        + (right == null || isLast ? "" : ". The right one follows: " + name(right));
+        + (right == null || isLast ? "" : ". The right one follows: " + name(right))
+        + (Repeats.news(entry).isEmpty() ? "" : ". " + Repeats.news(entry));
   }
 
   private boolean doubtsCorrection(Entry entry) {
@@ -196,7 +197,8 @@ final class Questions {
 
   private String note(Entry entry, Entry carrier, @Nullable Cause cause) {
     Operation operation = carrier.words.isOldLeft() ? null : carrier.operation;
-    String said = operation == null ? "" : operation.note;
+    String news = Repeats.news(carrier);
+    String said = operation == null ? "" : operation.note + (news.isEmpty() ? "" : ". " + news);
     String step =
         switch (operation == null ? Operation.Step.SEND : operation.step) {
           case SEND -> "";

@@ -38,12 +38,14 @@ final class Reconciler {
   final Corrections corrections;
   final LostHoldings lostHoldings;
   final Loans loans;
+  final Repeats repeats;
 
   Reconciler(OutboxParts parts) {
     boolean isAttached = Attached.is(parts.service.service());
     stages = new Stages(parts, this);
     recall = parts.recall;
     loans = new Loans(parts);
+    repeats = new Repeats(parts);
     holds =
         new Holds(
             parts.staging, parts.partition, parts.store, parts.kinds, parts.rounds, isAttached);
@@ -106,7 +108,11 @@ final class Reconciler {
   void compensatedUnseen(Entry entry, Run.@Nullable Effect after, long now) {
     String key = entry.id.name() + " by hand " + entry.words.decisions().size();
     ConfirmedCorrection told = isCorrected(entry) ? corrections.note(entry, key, after) : null;
+    Run.Effect before = Objects.requireNonNull(entry.held);
     compensated(entry, told == null ? null : after, key, _ -> true);
+    if (entry.held == null) {
+      repeats.takenBack(entry.id, before, now);
+    }
     if (told != null) {
       corrections.makeUp(entry, told, now);
     }
@@ -207,6 +213,7 @@ final class Reconciler {
     if (group.size() > 1) {
       store.corrected(group, key);
     }
+    Run.Effect before = carrier.held;
     var told = new HashMap<EffectId, ConfirmedCorrection>();
     for (Entry member : group) {
       Operation operation = Objects.requireNonNull(member.operation);
@@ -239,6 +246,9 @@ final class Reconciler {
       // Whoever left it may have made up for it by hand, so no further step follows unasked.
       member.takeUpIfRight();
       place(member, List.of(member), now);
+    }
+    if (before != null && carrier.held == null) {
+      repeats.takenBack(carrier.id, before, now);
     }
   }
 

@@ -292,6 +292,9 @@ final class Resolver {
       throw conflict(
           entry, "is not at its first question. List the decisions, and pass back its seen");
     }
+    if (seen == null && command.resolution() == HAPPENED && !Repeats.news(entry).isEmpty()) {
+      throw conflict(entry, "may no longer stand. Look again, and pass back the decision's seen");
+    }
     // The word may have been meant for the void, which has been confirmed since it was shown.
     if (seen == null
         && command.resolution() == HAPPENED

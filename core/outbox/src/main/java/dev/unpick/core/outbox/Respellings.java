@@ -66,7 +66,7 @@ final class Respellings {
     }
     for (int added = 0; parts.size() == 3 && added < 3; added++) {
       var typed = new ArrayList<>(parts);
-      typed.remove(added);
+      typed.remove(/* index */ added);
       dates.add(nameOf(typed));
     }
     return dates;
