@@ -1,11 +1,13 @@
-# After a restore with 0.7.0, the feed refuses a cursor of this release
+# After a restore with 0.7.0, the feed refused a cursor of this release
 
-**Found by** an outside check of the fixes to files and nodes, by a model. **Open.**
+**Found by** an outside check of the fixes to files and nodes, by a model.
 
-**How it shows.** A cluster is upgraded, a follower begins a copy, and the cluster is then restored with 0.7.0. The follower gets 400, "The cursor is not one that the feed gave", and not `reset`.
+**How it showed.** A cluster was upgraded, a follower began a copy, and the cluster was then restored with 0.7.0. The follower got 400, "The cursor is not one that the feed gave", and not `reset`.
 
-**Cause.** The cursor has gained the member `tables`, and 0.7.0 refuses members that it does not know. [The plan for formats](../format-changes.md) overlooked what clients keep.
+**Cause.** The cursor had gained the member `tables`, and 0.7.0 refuses members that it does not know. [The plan for formats](../format-changes.md) overlooked what clients keep.
 
-**Not done.** The count could hide in a member that 0.7.0 tolerates. That would be code only for an old release, and the failure is loud and loses nothing. The manual's way back has the step instead.
+**Fix.** That count is now in the high digits of the partition to ask first. 0.7.0 finds no such partition, and begins with its first.
 
-**Test.** None, since it takes both releases.
+**Rejected.** A step in the manual's way back. Every follower would have needed a person, in the middle of a restore.
+
+**Test.** `FeedCursorTest` holds the cursor to the members of 0.7.0. The finder's script ran both releases.

@@ -48,19 +48,36 @@ final class ChangeFeed {
       int first,
       @Nullable Long narrowedBy,
       @Nullable Integer tables) {
+    /** Above every partition's number. */
+    private static final int TABLES_UNIT = 100_000;
+
+    /**
+     * As followers keep it. After a restore, release 0.7.0 must be able to read it and answer with
+     * a reset, so it gets no new member.
+     *
+     * @param first also has one more than the tables, in front of its five digits
+     */
+    private record Kept(
+        String service, Map<Integer, FeedPlace> places, int first, @Nullable Long narrowedBy) {}
+
     static Cursor parse(String text) {
       try {
-        return Json.readBody(
-            new String(Base64.getUrlDecoder().decode(text), StandardCharsets.UTF_8), Cursor.class);
+        Kept kept =
+            Json.readBody(
+                new String(Base64.getUrlDecoder().decode(text), StandardCharsets.UTF_8), Kept.class);
+        Integer tables = kept.first < TABLES_UNIT ? null : Integer.valueOf(kept.first / TABLES_UNIT - 1);
+        return new Cursor(kept.service, kept.places, kept.first % TABLES_UNIT, kept.narrowedBy, tables);
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException("The cursor is not one that the feed gave", e);
       }
     }
 
     String text() {
+      int packed = first + (tables == null ? 0 : (tables + 1) * TABLES_UNIT);
+      var kept = new Kept(service, places, packed, narrowedBy);
       return Base64.getUrlEncoder()
           .withoutPadding()
-          .encodeToString(Json.write(this).getBytes(StandardCharsets.UTF_8));
+          .encodeToString(Json.write(kept).getBytes(StandardCharsets.UTF_8));
     }
   }
 
