@@ -4,6 +4,7 @@ import { keyedPost, parse, session } from "./api.js";
 import { card, empty, field, form, h, problem, put } from "./dom.js";
 import { inputEditor } from "./editor.js";
 import { link } from "./format.js";
+import { isErased } from "./values.js";
 
 const draftKey = () => `unpick-amendments of ${session.identity.principal}`;
 const joined = (lines, more) => `${lines.trimEnd()}\n${more.trim()}\n`.trimStart();
@@ -47,7 +48,7 @@ export function amendButtons(action, input) {
       "div.buttons",
       {},
       h("button", { onclick: () => add({ action: action.id, undo: true }) }, "Undo it…"),
-      input && h("button", { onclick: edit }, "Change its input…"),
+      input && !isErased(input) && h("button", { onclick: edit }, "Change its input…"),
     ),
     editing,
   ];

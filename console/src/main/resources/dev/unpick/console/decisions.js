@@ -254,7 +254,7 @@ function decisionInbox(outcome, plan) {
       found.length > 0
         ? found.map((each) =>
             each.kind
-              ? questionCard(each, ticksOf(each.id), () => load().catch(fail))
+              ? questionCard(each, ticksOf(each.id), plan ? null : () => load().catch(fail))
               : groupCard(inbox, each),
           )
         : empty(plan ? "This plan asks no questions." : "Nothing awaits a decision."),

@@ -75,7 +75,7 @@ const row = (erasure) =>
       "td",
       {},
       `${plural(erasure.keys, "key")} in ${erasure.places.join(", ")}`,
-      erasure.rowless > 0 && h("p", {}, `${count(erasure.rowless)} had no row`),
+      erasure.rowless > 0 && h("p", {}, `A key had no row in a place ${plural(erasure.rowless, "time")}`),
       erasure.refused.map((text) => h("p.holdup", {}, text)),
     ),
     h("td.number", {}, count(erasure.rows)),

@@ -9,10 +9,11 @@ import { actionName } from "./values.js";
 
 const PAGE = 20;
 
-export const openQuestions = async (plan) =>
-  session.mayInspect
-    ? (await get("questions")).filter((question) => !plan || question.repair === plan)
-    : [];
+/** A plan's questions are not among the cluster's until it is published. */
+export async function openQuestions(plan) {
+  if (!session.mayInspect) return [];
+  return plan ? (await get(`repairs/${plan}`)).questions.filter((each) => each.open) : get("questions");
+}
 
 function undo(question, actions) {
   const body = h("p", {}, "This drafts a plan. Nothing changes until you apply it.");
@@ -65,7 +66,7 @@ function list(question, ticked) {
   return pager(load, draw, "Nothing is listed.", `page of ${question.id}`);
 }
 
-/** `closed` is called once it has been closed. */
+/** `closed` is called once it has been closed. A plan's has none, since its list may still change. */
 export function questionCard(question, ticked, closed) {
   const items = h("div");
   const opened = `${question.id} is open`;
@@ -99,10 +100,10 @@ export function questionCard(question, ticked, closed) {
       {},
       h(
         "button",
-        { disabled: !session.mayOperate, onclick: () => close(question, closed) },
+        { disabled: !session.mayOperate || !closed, onclick: () => close(question, closed) },
         "Close the question…",
       ),
-      h("small", {}, `${question.advice}.`),
+      h("small", {}, `${question.advice}.`, !closed && " It can be closed once the plan is applied."),
     ),
   );
 }
@@ -113,7 +114,11 @@ const closing = ({ open, closings }) => {
 };
 
 /** A line for a repair's questions, open or closed, that differ only in their subjects. */
-export function questionBanners(questions) {
+export function questionBanners(questions, showPlans) {
+  const answer = () =>
+    showPlans
+      ? h("button.link", { onclick: showPlans }, "Answer this")
+      : h("a", { href: link("decisions") }, "Answer this");
   const shown = questions.filter((each) => each.open || closing(each));
   const alike = Map.groupBy(shown, (each) => each.text.replace(each.subject, "") + closing(each));
   return [...alike.values()].map(([first, ...others]) =>
@@ -122,7 +127,7 @@ export function questionBanners(questions) {
       {},
       `${first.text}. `,
       others.length > 0 && `Likewise ${others.map((each) => each.subject).join(", ")}. `,
-      first.open ? h("a", { href: link("decisions") }, "Answer this") : closing(first),
+      first.open ? answer() : closing(first),
     ),
   );
 }

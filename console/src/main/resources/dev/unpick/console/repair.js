@@ -139,9 +139,10 @@ function questions({ repair, actions, services }, backlogs) {
 }
 
 /** Once a repair has ended, its outside effects are those of its listing. */
-function outsideTile({ repair, outsideCount }, statuses) {
+function outsideTile({ repair, outsideCount, published }, statuses) {
   if (isStopped(repair)) return [outsideCount, "planned for the outside world"];
   if (repair.doneMicros === 0) return [outsideCount, "to the outside world"];
+  if (published === 0) return [0, "outside effects"];
   return [statuses ? sum(statuses, (each) => total(each.statuses)) : "…", "outside effects"];
 }
 
@@ -293,7 +294,7 @@ function overview(page, latest, open) {
   const state = region("span", badge);
   const buttons = region("div.buttons", (...data) => commands(...data, latest));
   const [lead, warned, frontier] = [h("p.lead"), h("div.stack"), h("div.stack")];
-  const asked = region("div.stack", questionBanners);
+  const asked = region("div.stack", (all, isPlan) => questionBanners(all, isPlan && (() => open("Decisions"))));
   const numbers = region("div.tiles", (...data) => tiles(...data, open));
   const graph = region("div.graph", (...data) => damageGraph(...data, open));
   const [published, outside] = [region("div.tall", publication), region("div.tall", compensations)];
@@ -311,14 +312,14 @@ function overview(page, latest, open) {
     const principals = revokedBy(repair);
     const actions = examples.map((each) => each.action);
     const entries = actions
-      .filter((each) => principals.includes(each.principal))
+      .filter((each) => [each.principal, ...each.labels].some((name) => principals.includes(name)))
       .map((each) => each.service);
     state.show(repair.state);
     const { orders, stopOrdered, revoked, blocked } = repair.next;
     buttons.show({ orders, stopOrdered, revoked, blocked }, repair.state);
     put(lead, story(summary));
     put(warned, warnings(summary, stalled));
-    asked.show(repair.questions);
+    asked.show(repair.questions, ["waiting", "drafting", "planned"].includes(repair.state));
     numbers.show({ ...summary, repair: null }, questions(summary, backlogs), outsideTile(summary, statuses));
     published.show(services);
     graph.show(services, summary.flows, principals, entries);

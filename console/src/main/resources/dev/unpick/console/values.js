@@ -1,14 +1,17 @@
 // Actions and their values, before and after.
 
-import { isObject } from "./api.js";
+import { isObject, session } from "./api.js";
 import { h } from "./dom.js";
 import { link } from "./format.js";
 
 const LONGEST = 160;
 const MOST_LINES = 8;
 
+export const isErased = (json) => JSON.stringify(json) === '{"erased":true}';
+
 export function value(json, tag = "span") {
   if (json === undefined) return h(`${tag}.value.absent`, {}, "nothing");
+  if (isErased(json)) return h(`${tag}.value.absent`, {}, "(erased)");
   const text = JSON.stringify(json);
   const long = text.length > LONGEST;
   return h(
@@ -142,30 +145,37 @@ export function diff(difference, ifSame = h("small", {}, "It comes out the same.
 }
 
 /** What a repair made of an action. One that awaits a decision may have changed values too. */
-export const outcomeOf = ({ note, diff: difference }) =>
-  note ? [h("p.note", {}, note), difference ? diff(difference, null) : null] : diff(difference);
+export const outcomeOf = ({ note, diff: difference, resolution }) =>
+  note || resolution
+    ? [note && h("p.note", {}, note), difference ? diff(difference, null) : null, resolution && settled(resolution)]
+    : diff(difference);
+
+/** Its status is that of the later repair which ended its wait for a decision. */
+const settled = ({ repair, diff: difference }) => [
+  h("p.note", {}, "Settled in ", h("a", { href: link("repair", { id: repair }) }, `repair ${repair}`), "."),
+  difference ? diff(difference, null) : null,
+];
+
+/** Only those who may inspect can open the pages of actions and agents. */
+const pageLink = (tag, href, text) => (session.mayInspect ? h(tag, { href }, text) : text);
 
 export const handlerName = (handler) => (handler === "$edit" ? "direct edit" : handler);
 
 export const labelLinks = ({ labels }) =>
-  labels.map((name) => [" ", h("a.quiet", { href: link("agent", { name }) }, name)]);
+  labels.map((name) => [" ", pageLink("a.quiet", link("agent", { name }), name)]);
 
 export function actionName(action) {
   return h(
     "span.action",
     {},
-    h(
-      "a",
-      { href: link("action", { id: action.id }) },
-      `${action.service} · ${handlerName(action.handler)}`,
-    ),
+    pageLink("a", link("action", { id: action.id }), `${action.service} · ${handlerName(action.handler)}`),
     h(
       "small",
       {},
       action.key,
       action.principal && [
         " by ",
-        h("a.quiet", { href: link("agent", { name: action.principal }) }, action.principal),
+        pageLink("a.quiet", link("agent", { name: action.principal }), action.principal),
         labelLinks(action),
       ],
     ),

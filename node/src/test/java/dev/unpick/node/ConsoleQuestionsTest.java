@@ -48,12 +48,17 @@ class ConsoleQuestionsTest {
                   "reason",
                   "wrong",
                   "apply",
-                  true)));
+                  false)));
       browser.open(shop.cluster.urls().getFirst());
       browser.type("token", olga);
       browser.click("Sign in");
       browser.click("Repairs");
       browser.click("Revoke bot");
+      browser.sees("The plan is ready");
+      browser.click("Answer this");
+      browser.sees("Read the list", "It can be closed once the plan is applied");
+      browser.click("Apply plan…");
+      browser.click("Apply");
       browser.sees("All final");
 
       browser.click("Answer this");
@@ -78,6 +83,46 @@ class ConsoleQuestionsTest {
       browser.click("Revoke bot");
       browser.sees("olga closed this", "the other is a sale");
       assertThat(browser.complaints()).isEmpty();
+    }
+  }
+
+  @Test
+  void staffGetNoLinkThatIsRefused_andAnUndoneEditNamesItsRepair(@TempDir Path folder)
+      throws Exception {
+    try (var browser = new Browser();
+        var shop = new ShopCluster(folder, 1, "").start();
+        var client = shop.client()) {
+      String clerk = shop.token("clerk", Role.STAFF);
+      String olga = shop.token("olga", Role.OPERATOR);
+      client
+          .write(shop.token("bot", Role.AGENT), Request.insert("shop", "items", "tea", sold(9)))
+          .join();
+      client.write(clerk, Request.set("shop", "items", "tea", sold(4))).join();
+      var targets = List.of(Map.of("principal", "bot"));
+      shop.send(
+          olga,
+          "POST",
+          "/v1/revocations",
+          Json.write(Map.of("targets", targets, "reason", "wrong", "apply", true)));
+
+      browser.open(shop.cluster.urls().getFirst());
+      browser.type("token", clerk);
+      browser.click("Sign in");
+      browser.sees("shop · direct edit");
+      assertThat(browser.count(".action a")).isZero();
+
+      browser.click("Undo it…");
+      browser.type("reason", "the row is gone");
+      browser.click("Decide");
+      browser.sees("Nothing awaits a decision");
+      browser.click("Sign out");
+      browser.type("token", olga);
+      browser.click("Sign in");
+      browser.click("Repairs");
+      browser.click("Revoke bot");
+      browser.click("List all");
+      browser.sees("Settled in repair 2");
+      browser.stopsSeeing("It comes out the same");
     }
   }
 }

@@ -292,7 +292,8 @@ final class RepairOrders {
       require(
           repair.phase() == Phase.PLAN,
           Problem.CONFLICT,
-          "Repair " + repair.id + " has been approved, and cannot be discarded. Stop it instead");
+          "Repair %d has been approved, and cannot be discarded%s"
+              .formatted(repair.id, repair.phase().isOpen() ? ". Stop it instead" : ""));
       requireSeen(repair, command.ordersSeen());
       repair.record("discard", command.author(), now);
       repairStore.discard(repair);
