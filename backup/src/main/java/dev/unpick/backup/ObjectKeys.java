@@ -64,7 +64,13 @@ record ObjectKeys(String name) {
   }
 
   private static String nameOf(LogFile log) {
-    return sortable(log.time()) + "-" + log.indexOffset() + "-" + log.indexBytes() + "-" + log.node();
+    return sortable(log.time())
+        + "-"
+        + log.indexOffset()
+        + "-"
+        + log.indexBytes()
+        + "-"
+        + log.node();
   }
 
   String of(WallTimes.Note note) {

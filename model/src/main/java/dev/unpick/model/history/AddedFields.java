@@ -15,6 +15,11 @@ public record AddedFields(List<Addition> additions) {
     return !additions.isEmpty() && action.clock() <= additions.getLast().clock;
   }
 
+  /** The cells that a table has gained at any time. */
+  public long of(int table) {
+    return after(Position.START, table);
+  }
+
   /** The cells that a table has gained since an action. */
   public long after(Position action, int table) {
     long cells = 0;

@@ -53,6 +53,35 @@ final class RestoredRowDecisionTest {
     test.revoke("bot");
 
     assertThat(test.exists(after, "tea")).isTrue();
+    assertThat(test.decisions()).hasSize(1);
+    var asked = test.decisions().getFirst();
+    test.decide(new Ruling.Verdict(asked.action(), Ruling.Choice.KEEP, "", asked.doubt().seen()));
+    assertThat(test.decisions()).isEmpty();
+  }
+
+  @Test
+  void butNotIfTheFieldIsOptional_orTheRowHasIt() {
+    test.deploy(Service.named("shop").tables(after).build());
+    test.as("ann").insert(after, "milk", Map.of("name", "Milk"));
+    test.as("ann").insert(after, "jam", Map.of("name", "Jam", "note", "Sweet"));
+    test.as("bot").delete(after, "tea");
+    test.as("bot").delete(after, "jam");
+
+    test.revoke("bot");
+
+    assertThat(test.decisions()).isEmpty();
+  }
+
+  @Test
+  void soIsOneThatABackfillHasPassed_thoughThatIsNotFinished() {
+    test.as("ann").insert(before, "water", Map.of("name", "Water"));
+    test.as("ann").insert(before, "wine", Map.of("name", "Wine"));
+    test.deploy(Service.named("shop").tables(after).build());
+    test.as("bot").delete(after, "tea");
+    test.as("ann").upsert(after, "water", Map.of("note", "Still"));
+
+    test.revoke("bot");
+
     KnownBug.stillBreaks(() -> assertThat(test.decisions()).hasSize(1));
   }
 

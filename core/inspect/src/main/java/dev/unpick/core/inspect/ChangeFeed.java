@@ -64,9 +64,12 @@ final class ChangeFeed {
       try {
         Kept kept =
             Json.readBody(
-                new String(Base64.getUrlDecoder().decode(text), StandardCharsets.UTF_8), Kept.class);
-        Integer tables = kept.first < TABLES_UNIT ? null : Integer.valueOf(kept.first / TABLES_UNIT - 1);
-        return new Cursor(kept.service, kept.places, kept.first % TABLES_UNIT, kept.narrowedBy, tables);
+                new String(Base64.getUrlDecoder().decode(text), StandardCharsets.UTF_8),
+                Kept.class);
+        Integer tables =
+            kept.first < TABLES_UNIT ? null : Integer.valueOf(kept.first / TABLES_UNIT - 1);
+        return new Cursor(
+            kept.service, kept.places, kept.first % TABLES_UNIT, kept.narrowedBy, tables);
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException("The cursor is not one that the feed gave", e);
       }

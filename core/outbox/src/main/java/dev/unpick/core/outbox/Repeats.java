@@ -43,9 +43,10 @@ final class Repeats {
     for (EffectId id : alike.page(digest(gone), null, MOST_ALIKE)) {
       Entry entry = parts.store.find(id);
       if (entry == null
- || id.equals(by)
- || entry.implied
- || !entry.doubts.isKeyGuessed() || !entry.listings.isEmpty()) {
+          || id.equals(by)
+          || entry.implied
+          || !entry.doubts.isKeyGuessed()
+          || !entry.listings.isEmpty()) {
         alike.remove(digest(gone), id); // It has left by itself, or a repair looks after it.
       } else if (entry.held == null && entry.stage() == Stage.PARKED) {
         entry.words.remark(TAKEN_BACK + by);

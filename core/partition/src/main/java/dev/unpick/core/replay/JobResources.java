@@ -11,7 +11,9 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.RevisionBlocks;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** What the keys of one job share: its view of history, its blocks, and its limits. */
 public final class JobResources {
@@ -26,6 +28,10 @@ public final class JobResources {
   final BlockWriter writer;
   final List<Finding> findings = new ArrayList<>();
   final Visits visits = new Visits();
+
+  /** By table, the fields that {@link RestoredRows} takes to have been filled in. */
+  final Map<Integer, Long> filledIn = new HashMap<>();
+
   final LearnedReads learned;
 
   // Buffers for one key at a time.

@@ -52,8 +52,7 @@ final class Judge {
     if (judged == null) {
       return null;
     }
-    Revision outcome =
-        RestoredRows.questioned(judged, replayContext.stored, replayContext.setting, source);
+    Revision outcome = RestoredRows.questioned(judged, replayContext);
     return replayContext.isRecoded()
             && orders.isNone()
             && Outcomes.areSame(replayContext.action, outcome, published)

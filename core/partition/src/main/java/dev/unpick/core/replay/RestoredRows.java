@@ -1,17 +1,19 @@
 package dev.unpick.core.replay;
 
-import dev.unpick.core.exec.Source;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Hashes;
-import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.AddedFields;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,11 +22,14 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks about the rows that a replay brings back from before their table gained a field. Whoever
- * filled that field in could not see them. The replay counts all the same, so the {@link Judge} is
- * shown each revision without this question.
+ * Asks about the rows that a replay brings back without a field that their table has gained.
+ * Whoever filled that field in could not see them. The replay counts all the same, so the {@link
+ * Judge} is shown each revision without this question.
  */
 final class RestoredRows {
+  /** A field that so many rows all have has been filled in, and is not just optional. */
+  private static final int COMPARED_ROWS = 16;
+
   private RestoredRows() {}
 
   static @Nullable Revision plain(@Nullable Revision revision) {
@@ -34,14 +39,14 @@ final class RestoredRows {
   }
 
   /** A revision, with the question if it is due. */
-  static Revision questioned(Revision revision, Revised stored, Setting setting, Source source) {
-    AddedFields added = setting.schema().addedFields();
-    Position position = stored.action().position();
-    if (!added.anyAfter(position) || revision.doubt() != null) {
+  static Revision questioned(Revision revision, ReplayContext replayContext) {
+    Setting setting = replayContext.setting;
+    if (setting.schema().addedFields().additions().isEmpty() || revision.doubt() != null) {
       return revision;
     }
-    List<RowRef> rows = restored(beforeQuestion(stored), revision.run(), source);
-    rows.removeIf(row -> added.after(position, row.table()) == 0);
+    List<RowRef> rows =
+        restored(beforeQuestion(replayContext.stored), revision.run(), replayContext);
+    rows.removeIf(row -> missed(row, revision.run(), replayContext) == 0);
     if (rows.isEmpty()) {
       return revision;
     }
@@ -50,9 +55,9 @@ final class RestoredRows {
         setting
             .catalog()
             .ofPartition(setting.partition())
-            .cellName(first.table(), Cells.first(added.after(position, first.table())));
+            .cellName(first.table(), Cells.first(missed(first, revision.run(), replayContext)));
     String detail =
-        "It brings back the row %s%s from before %s was added. Fill in what is missing, then keep it"
+        "It brings back the row %s%s, which was away when others may have got %s. Fill in what is missing, then keep it"
             .formatted(
                 first.key(), rows.size() == 1 ? "" : " and " + (rows.size() - 1) + " more", field);
     long seen =
@@ -63,6 +68,41 @@ final class RestoredRows {
                 .collect(Collectors.joining("\n")));
     boolean kept = revision.verdicts().sum().keeps(seen);
     return revision.withDoubt(new Doubt(Doubt.Cause.ROW_INCOMPLETE, field, detail, seen, kept));
+  }
+
+  /**
+   * The fields that may have been filled in while a row was away. Nothing records a backfill. So a
+   * field that is older than the delete counts if the row lacks it, and the table's first rows all
+   * have it. A question that has been asked stays, since those rows change.
+   */
+  private static long missed(RowRef row, Run run, ReplayContext replayContext) {
+    AddedFields added = replayContext.setting.schema().addedFields();
+    long later = added.after(replayContext.action.position(), row.table());
+    if (later != 0 || run.write(row) != null) {
+      return later;
+    }
+    long lacking = 0;
+    for (long rest = added.of(row.table()); rest != 0; rest &= rest - 1) {
+      int cell = Cells.first(rest);
+      lacking |=
+          replayContext.source.cell(row, cell).equals(Value.Missing.ABSENT) ? Cells.bit(cell) : 0;
+    }
+    return lacking == 0 || replayContext.stored.standing().restoresIncompleteRow()
+        ? lacking
+        : lacking
+            & replayContext.view.bench.filledIn.computeIfAbsent(
+                row.table(), table -> filledIn(table, replayContext.view.bench.store));
+  }
+
+  private static long filledIn(int table, StoreReader store) {
+    byte[] from = Keys.of(new RowRef(table, ""));
+    long cells = Cells.ALL;
+    for (var row :
+        store.scan(Spaces.ROWS, from, Keys.of(new RowRef(table + 1, "")), COMPARED_ROWS)) {
+      Cells values = Codec.CELLS.decode(row.value());
+      cells &= values.exists() ? values.differences(Cells.EMPTY) : Cells.ALL;
+    }
+    return cells;
   }
 
   /** The last run under which the rows were away. */
@@ -76,14 +116,16 @@ final class RestoredRows {
   }
 
   /** The rows that an action no longer deletes, and those that it newly creates. */
-  private static List<RowRef> restored(Run before, Run after, Source source) {
+  private static List<RowRef> restored(Run before, Run after, ReplayContext replayContext) {
+    AddedFields added = replayContext.setting.schema().addedFields();
     var rows = new ArrayList<RowRef>();
     Set<RowRef> deleted = wholeRows(after, false);
     for (Write write : before.writes()) {
       if (write.isWholeRow()
           && !write.values().exists()
           && !deleted.contains(write.row())
-          && source.cell(write.row(), 0).equals(Value.Flag.TRUE)) {
+          && added.of(write.row().table()) != 0
+          && replayContext.source.cell(write.row(), 0).equals(Value.Flag.TRUE)) {
         rows.add(write.row());
       }
     }
