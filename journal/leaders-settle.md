@@ -30,7 +30,7 @@ So each move lowers one sum, and moves end while capacities stay. A cluster file
 |---|---|
 | A target for each group, by a weighted hash | It needs no counts, and cannot overshoot. But half of those that an election has just placed would move again, even with two groups a node. Not built |
 | Share by idle time | A repair uses what is idle, so it would move leaders to whoever had finished. Not built |
-| Hand unbegun partitions of a repair to idle fellows | Machines with even shares had drafted within 12 to 21 s, so most of the tail was the shares. Not built |
+| Hand unbegun partitions of a repair to idle fellows | Two slow machines once drafted for 10 s after all others. But a node's partitions advance together, so none is unbegun, and none says how much it has left. A move in a switch cost 6 s. Not built |
 | Spread the elections themselves | In a busy group the follower that is not spared wins, whatever the order. Levelling costs about 40 more moves a set, of leaders that are still cold. Not built |
 
 ## Wrong guesses
@@ -39,8 +39,11 @@ So each move lowers one sum, and moves end while capacities stay. A cluster file
 The whole peak season on 4df626eaf then took 44 s (57 on 4ce618cff, with other changes too), and 800 leaders moved in the minute before the order. Two machines led nothing, and their fellows led up to 149.
 Steal came and went within 10 to 20 s, on any machine. One lost 52% before the repair and 5% in it, and was then 70% idle. It is mostly the delay of wake-ups.
 
-So steal now counts only on a machine that is at most 5% idle, and pauses that it explains count for nothing. Replayed over the seconds of 36 nodes in three runs, that rule fires for two seconds on one.
-With a fellow down the limit is 15%, since [a machine that was 11% idle](failures-by-node.md#a-slow-node-beside-a-lost-zone) once left 69,000 writes unserved.
+So steal now counts only on a machine that is nearly full, and pauses that it explains count for nothing.
+
+**That full means 5% idle.** With that limit (74d1cc557) the shares were even and still, 90% of the machines had drafted after 20 s, and the repair took 42.8 s. But one machine lost 42 to 54% while it was 7 to 12% idle.
+It kept its leaders, drafted until 30 s, and raised the live p99 from 239 to 778 ms. It then gave up 29 in the switch, the worst moment. [An earlier one that was 11% idle](failures-by-node.md#a-slow-node-beside-a-lost-zone) had left 69,000 writes unserved.
+So the limit is 15%. Replayed over that run's seconds, it finds the two slow machines for 52 and 32 s, and two others for 9 and 2 s. And no leader moves in a switch, for up to 15 s, unless its node is sick.
 
 The model (`ModelMachines`, with the real meters and rules) found three more before any run:
 

@@ -13,7 +13,9 @@ final class Balancer {
     IDLE,
     BUSY,
     /** It is repairing, or its commits are slow. */
-    PRESSED
+    PRESSED,
+    /** Writes are refused, in other groups too, until it has switched to a repair. */
+    SWITCHING
   }
 
   private int troubledRounds;

@@ -20,7 +20,8 @@ record LeaderMoves(Services services, Vitals vitals, Map<Integer, Replica> repli
       due += preferred.equals(services.self()) ? 1 : 0;
       ReplicatedLog log = replica.log();
       if (log != null && services.self().equals(log.leader())) {
-        Balancer.Load load = repairs ? Balancer.Load.PRESSED : replica.load();
+        Balancer.Load load = replica.load();
+        load = repairs && load != Balancer.Load.SWITCHING ? Balancer.Load.PRESSED : load;
         led.add(new LeaderShares.Led(each.getKey(), preferred, log.status().members(), load));
       }
     }

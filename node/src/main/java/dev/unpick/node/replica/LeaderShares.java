@@ -24,6 +24,9 @@ final class LeaderShares {
    */
   static final int PRESSED_ROUNDS = 60;
 
+  /** A move would prolong a switch. One that lasts longer may be waiting for this very node. */
+  static final int SWITCH_ROUNDS = 15;
+
   /** A leader that is no older has little to lose. */
   private static final int FRESH_ROUNDS = 20;
 
@@ -92,6 +95,7 @@ final class LeaderShares {
   private int due;
   private int thirds = Capacity.FULL;
   private long round;
+  private int switchingRounds;
   private long gainedIn;
   private long slowedIn;
 
@@ -113,6 +117,8 @@ final class LeaderShares {
     follow(led);
     takers.keySet().retainAll(heard.keySet());
     var planned = new HashMap<Integer, String>();
+    switchingRounds =
+        led.stream().anyMatch(it -> it.load == Load.SWITCHING) ? switchingRounds + 1 : 0;
     heard.keySet().stream().sorted().forEach(node -> offer(node, planned));
     return planned;
   }
@@ -198,6 +204,9 @@ final class LeaderShares {
     if (fellow == null || round - taker.since + 1 < FIT_ROUNDS) {
       return 0;
     }
+    if (switchingRounds > 0 && switchingRounds <= SWITCH_ROUNDS) {
+      return 0;
+    }
     if (load == Load.IDLE) {
       return QUICK_START + taker.taken;
     }
@@ -209,7 +218,7 @@ final class LeaderShares {
     if (couldHaveWonIt || isQuicker) {
       return QUICK_START + taker.taken;
     }
-    int patience = load == Load.PRESSED ? PRESSED_ROUNDS : FIT_ROUNDS;
+    int patience = load == Load.BUSY ? FIT_ROUNDS : PRESSED_ROUNDS;
     return taker.wantedRounds < patience ? 0 : 1 + taker.taken;
   }
 

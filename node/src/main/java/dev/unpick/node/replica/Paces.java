@@ -124,7 +124,7 @@ final class Paces {
         && fellows.values().stream().noneMatch(it -> it.standing.thirds() == Capacity.FULL)) {
       capacity.holdOn();
     }
-    int granted = grantedThirds(steal.grantedPercent(lacksFellows));
+    int granted = grantedThirds(steal.grantedPercent());
     int before = capacity.thirds();
     capacity.judge(sign, granted);
     if (capacity.thirds() != before) {
@@ -134,7 +134,7 @@ final class Paces {
           capacity.thirds(),
           Enums.word(paused),
           hasSlowDisk ? "slow" : "quick enough",
-          steal.grantedPercent(lacksFellows));
+          steal.grantedPercent());
     }
     if (capacity.thirds() > 0) {
       problem = null;
@@ -172,7 +172,7 @@ final class Paces {
         .flag(pauses.isQuick())
         .flag(isWarm())
         .number(lastWriteNanos)
-        .number(steal.grantedPercent(true))
+        .number(steal.grantedPercent())
         .number(startedMillis())
         .number(own.leaders())
         .number(own.due())

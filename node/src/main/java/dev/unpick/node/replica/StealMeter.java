@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * Measures what a virtual machine's host withholds of the CPU time that it wants. While the machine
- * has any time to spare, that is mostly the delay of its wake-ups, which comes and goes and says
+ * has time to spare, that is mostly the delay of its wake-ups, which comes and goes and says
  * nothing of what it can do. Only Linux tells. See journal/leaders-settle.md.
  */
 final class StealMeter {
@@ -22,10 +22,7 @@ final class StealMeter {
   private static final double STEAL_SMOOTHING = 6;
 
   /** A machine that is idle for more of its time is not short of any, whatever it loses. */
-  private static final double SHORT_UP_TO = 0.05;
-
-  /** With a fellow down, one that was idle for a ninth of its time has left writes unserved. */
-  private static final double SHORT_IN_AN_OUTAGE_UP_TO = 0.15;
+  private static final double SHORT_UP_TO = 0.15;
 
   /** Some hosts take this much in slices that are long enough to be pauses. */
   private static final double PAUSING_SHARE = 0.1;
@@ -69,9 +66,8 @@ final class StealMeter {
   }
 
   /** How many hundredths it gets of the time that it wants: all, unless it has none to spare. */
-  int grantedPercent(boolean lacksFellows) {
-    boolean isShort = idle <= (lacksFellows ? SHORT_IN_AN_OUTAGE_UP_TO : SHORT_UP_TO);
-    return isShort ? (int) Math.round(100 * (1 - stolen)) : 100;
+  int grantedPercent() {
+    return idle <= SHORT_UP_TO ? (int) Math.round(100 * (1 - stolen)) : 100;
   }
 
   private static double towards(double sample, double mean, double smoothing) {

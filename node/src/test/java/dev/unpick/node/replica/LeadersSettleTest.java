@@ -53,13 +53,28 @@ class LeadersSettleTest {
   @Test
   void oneWithTimeToSpareKeepsAll_howeverLateItsHostWakesIt() {
     var random = new Random(seed);
-    first.steal = () -> 0.2 + 0.2 * random.nextDouble();
+    first.steal = () -> 0.2 + 0.1 * random.nextDouble();
     first.paused = _ -> 0.25 + 0.2 * random.nextDouble();
     assertThat(model.run(300)).isZero();
 
     model.load = Load.IDLE;
     first.steal = () -> 0.8;
     assertThat(model.run(300)).isZero();
+  }
+
+  @Test
+  void aSwitchMovesOnlyASickMachinesLeaders_unlessItDragsOn() {
+    model.load = Load.SWITCHING;
+    first.steal = () -> 0.5;
+    assertThat(model.run(LeaderShares.SWITCH_ROUNDS)).isZero();
+    assertThat(model.run(5)).isPositive();
+
+    model.load = Load.BUSY;
+    model.run(1);
+    model.load = Load.SWITCHING;
+    first.writeMillis = () -> 5000;
+    model.run(4);
+    assertThat(first.leads()).isZero();
   }
 
   @Test

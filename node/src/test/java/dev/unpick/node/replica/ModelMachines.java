@@ -189,7 +189,8 @@ final class ModelMachines {
     private void spendASecond() {
       double stolen = steal.getAsDouble();
       double work = load == Load.IDLE ? 0.03 : FOLLOWING + LEADING * leads();
-      double wanted = load == Load.PRESSED ? 1 : Math.min(1, work / (1 - stolen));
+      double wanted =
+          load == Load.PRESSED || load == Load.SWITCHING ? 1 : Math.min(1, work / (1 - stolen));
       ticks[0] += Math.round(1000 * wanted * (1 - stolen));
       ticks[1] += Math.round(1000 * (1 - wanted));
       ticks[2] += Math.round(1000 * wanted * stolen);
