@@ -8,6 +8,7 @@ import dev.unpick.lab.attach.Billing;
 import dev.unpick.lab.attach.ShopSql;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.testkit.Group;
+import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -159,6 +160,36 @@ class RereadingTest extends WithRules {
     takeOver();
     assertThat(paid()).isEqualTo(Map.of("later", 50L));
     assertThat(chargesAskedAbout()).isOne();
+  }
+
+  @Test
+  void aBillThatIsReadAgainStaysOnItsSideOfAServicesErasure() throws Exception {
+    List<Group.Point> backup = backUp();
+    run("web", order("old", "jam") + order("new", "tea"));
+    run("biller", "insert into bills values ('old', 'ann', 'old', 50)");
+    redate(0);
+    shop.settle();
+    shop.unpick.advance(Duration.ofMinutes(1));
+    shop.unpick.erase(List.of("billing"), "ann");
+    run("biller", "insert into bills values ('new', 'ann', 'new', 100)");
+    redate(-15);
+    shop.settle();
+    shop.unpick.settle();
+    assertThat(shop.unpick.exists(Billing.INVOICES, "ann/old")).isFalse();
+
+    // The coordinator keeps the order, and has it repeated.
+    for (Group group : shop.unpick.cluster().partitions()) {
+      group.resumeFrom(backup.get(group.number()));
+      group.start();
+    }
+    shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(10));
+    shop.restartAdapter();
+    shop.settle();
+    shop.unpick.settle();
+    assertThat(shop.unpick.get(Billing.TOTAL, "ann/new")).isEqualTo(100);
+    assertThat(paid()).isEqualTo(Map.of("ann", 150L));
+    KnownBug.stillBreaks(
+        () -> assertThat(shop.unpick.exists(Billing.INVOICES, "ann/old")).isFalse());
   }
 
   @Test
