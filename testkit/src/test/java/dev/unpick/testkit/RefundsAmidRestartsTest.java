@@ -16,6 +16,7 @@ import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -185,6 +186,49 @@ final class RefundsAmidRestartsTest {
 
     assertThat(paid(west)).isEqualTo(100);
     assertThat(paid(east)).as("only the sale that rests on the note waits").isEqualTo(100 + 902);
+  }
+
+  /** A leader dies every tenth of a second, with batches in flight, and messages get lost. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void whatADecisionReachesWaitsHoweverOftenItsSearchChangesHands(int seed) {
+    overcharge(west, "tea");
+    putANoteInDoubt(west);
+    overcharge(east, "tea");
+    unpick.as("ann").insert(east.items, "tea/notes", Map.of());
+    for (int hop = 1; hop <= 40; hop++) {
+      Shop shop = hop % 2 == 1 ? east : west;
+      unpick.as("ann").call(shop.copy, new At("tea"));
+      if (hop > 34) {
+        unpick.as("till").call(shop.sellWithNotes, new At("tea"));
+      }
+    }
+    long before = paid(east) + paid(west);
+    var random = new Random(seed);
+    cluster.setConditions(
+        new Conditions() {
+          @Override
+          public long[] messageDelays(int from, int to) {
+            return random.longs(random.nextInt(10) == 0 ? 0 : 1 + random.nextInt(2), 0, 20_000).toArray();
+          }
+
+          @Override
+          public long commitDelay(int group) {
+            return 10_000;
+          }
+        });
+
+    unpick.startRevoking("bot");
+    for (int kill = 0; kill < 300; kill++) {
+      cluster.timeline().runFor(Duration.ofMillis(100));
+      Group group = cluster.group(random.nextInt(cluster.groups().size()));
+      group.stop(random.nextInt(group.proposals().size() + 1));
+      group.start();
+    }
+    cluster.setConditions(Conditions.CALM);
+    cluster.timeline().runFor(Duration.ofSeconds(10));
+
+    assertThat(paid(east) + paid(west)).isEqualTo(before - 2 * 800);
   }
 
   @Test
