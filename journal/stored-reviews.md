@@ -47,7 +47,7 @@ Now it is stored, only the follow-ups of the repairs up to its epoch count, and 
 
 ## Where the time goes
 
-[A trace](patches/trace-the-outbox.patch) of the queues and of the coordinator's epochs, in `peak-season --regions 6 --scale 1 --rate 1000`: 300 partitions on three nodes, with twelve cores of a machine at a load of 100 to 150. **One run each,** so trust the counts more than the seconds.
+[A trace of the queues](patches/trace-the-outbox.patch), with a line for each change of the coordinator's epochs and reviews, in `peak-season --regions 6 --scale 1 --rate 1000`: 300 partitions on three nodes, with twelve cores of a machine at a load of 100 to 150. **One run each,** so trust the counts more than the seconds.
 
 | Seconds after the repair | Stored reviews | And follow-ups that gather |
 |---|---|---|
@@ -57,7 +57,7 @@ Now it is stored, only the follow-ups of the repairs up to its epoch count, and 
 | The review of steps has ended | 28.4 | 15.3 |
 | The last correction has left | 43.8 | 25.0 |
 
-With reviews stored, their searches were 4% of a node's samples after the repair. The bound was a row of follow-ups: one was made every two seconds while answers came in, and each cost every partition an epoch and a review. Each also held 8,000 postings back.
+With reviews stored, their searches were 4% of a node's samples after the repair. The bound was a row of follow-ups: one was made every two seconds while answers came in, and each cost every partition an epoch and a review. One also held 8,000 postings back for 5 s.
 So a follow-up now waits 10 ms for each result that is still awaited, and 30 s at most. In `FollowUpsGetTheirTurnTest`, 480 voids had made 20 follow-ups.
 
 What is left is mail: 16 connections a node, four round trips for each mail, and one stand-in that receives them all. More connections or pipelining were not tried.

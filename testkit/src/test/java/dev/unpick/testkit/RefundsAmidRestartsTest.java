@@ -13,6 +13,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -126,9 +127,7 @@ final class RefundsAmidRestartsTest {
     assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
   }
 
-  /** N4002. */
-  @Test
-  void twoPartitionsOfOneServiceNeedNotMeet() {
+  private List<Group> overchargeInEachPartition() {
     List<Group> both = List.of(cluster.group(1), cluster.group(2));
     for (Group partition : both) {
       overcharge(
@@ -139,9 +138,30 @@ final class RefundsAmidRestartsTest {
               .findFirst()
               .orElseThrow());
     }
+    return both;
+  }
+
+  /** N4002. */
+  @Test
+  void twoPartitionsOfOneServiceNeedNotMeet() {
+    List<Group> both = overchargeInEachPartition();
 
     revokeInTurns(both.getFirst(), both.getLast());
 
+    assertThat(paid(east)).isEqualTo(200);
+  }
+
+  /** The coordinator has its parcels only in memory. */
+  @Test
+  void evenIfNoCoordinatorLastsFromOneTurnToTheNext() {
+    List<Group> both = overchargeInEachPartition();
+
+    revokeInTurns(
+        both.getFirst(), both.getLast(), TURN, TURNS, _ -> cluster.coordinator().restart());
+
+    KnownBug.stillBreaks(() -> assertThat(paid(east)).isEqualTo(200));
+    both.forEach(Group::start);
+    cluster.timeline().runFor(TURN);
     assertThat(paid(east)).isEqualTo(200);
   }
 
@@ -209,7 +229,9 @@ final class RefundsAmidRestartsTest {
         new Conditions() {
           @Override
           public long[] messageDelays(int from, int to) {
-            return random.longs(random.nextInt(10) == 0 ? 0 : 1 + random.nextInt(2), 0, 20_000).toArray();
+            return random
+                .longs(random.nextInt(10) == 0 ? 0 : 1 + random.nextInt(2), 0, 20_000)
+                .toArray();
           }
 
           @Override
