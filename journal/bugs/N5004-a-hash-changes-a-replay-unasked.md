@@ -13,5 +13,5 @@
 **Test.** `JarHandlerTest.aRepairChecksTheRecordOfAJarThatShowsNoSignOfItsProcess`, seen to fail.
 
 **Cost.** A replay runs the handler twice in a jar that had nothing on the list. Any jar with a `HashMap` paid that already.
-Its size is not known. `lab bench half --shape compact --scale 0.2 --rate 500` took 83 and 92 CPU seconds to repair before the change, and 62 and 68 after, in alternate runs on 8 cores.
-But the machine was overloaded, and the later build had other changes too. So that shows no gain, and a quiet machine should time it alone.
+It is [about 8% of the night](../spare-time.md#the-night-and-the-check-of-records). Before that was known, `lab bench half --shape compact --scale 0.2 --rate 500` took 83 and 92 CPU seconds to repair before the change, and 62 and 68 after, in alternate runs on 8 cores.
+But the machine was overloaded, and the later build had other changes too. So that shows no gain.
