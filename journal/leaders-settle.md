@@ -13,7 +13,7 @@ Each replica decided alone, and knew two answers: leave a slow node, or go back 
 
 ## The rule
 
-**A node says what it can carry** (`Capacity`), in thirds of its share. That falls at once, and rises only after a calm: 15 s at first, and four times as long after each relapse. When a fellow dies, it rises without that wait.
+**A node says what it can carry** (`Capacity`), in thirds of its share. That falls at once, and rises only after a calm: 15 s at first, and four times as long after each relapse. With no traffic two minutes are always enough. When a fellow dies, it rises without a wait.
 
 **Leaders go downhill** (`LeaderShares`). A node's level is its leaders over its capacity, less the groups that prefer it. A move has to gain more than two, and the preferred node counts as four lower.
 So each move lowers one sum, and moves end while capacities stay. A cluster file that prefers one node for everything is still obeyed.
@@ -66,6 +66,9 @@ The model (`ModelMachines`, with the real meters and rules) found three more bef
 
 Six real nodes in three zones, with 123 groups under light load on crowded cores, one run: after a zone was killed the survivors led 25, 37, 20 and 41, and 4 s later 30, 32, 29 and 32, by 14 moves.
 Its 41 groups went back by 47 moves. No write took over 0.9 s from the kill on.
+
+A fault run with slow syncs and about 600 partitions gave no verdict. It acknowledged its 300 writes a second through 13 slow disks and a kill. But `Health` asks every node once for each group, and one pass outlasted its three minutes.
+Each of the 37 groups that it reported as hung had a leader and two followers by then. The stores were not checked.
 
 ## What it costs
 

@@ -13,6 +13,9 @@ final class Capacity {
   private static final int LONGEST_CALM_ROUNDS = 3600;
   private static final int RELAPSE_TIMES = 4;
 
+  /** With no traffic, a trial harms nobody. */
+  static final int LONGEST_IDLE_CALM_ROUNDS = 120;
+
   /** By then a node that only had too many leaders shows whether fewer have helped. */
   static final int RELIEF_ROUNDS = 5;
 
@@ -41,8 +44,9 @@ final class Capacity {
    * Once a second.
    *
    * @param granted the thirds that its machine's host leaves it
+   * @param isBusy whether its leaders or its fellows' have work
    */
-  void judge(Sign sign, int granted) {
+  void judge(Sign sign, int granted, boolean isBusy) {
     int bearable = Math.min(thirds, granted);
     reliefRounds = Math.max(0, reliefRounds - 1);
     // It takes two rounds, since the news that its fellows are as slow may be on its way.
@@ -55,9 +59,10 @@ final class Capacity {
 
     boolean isCalm = sign == Sign.WELL && (thirds < granted || thirds == FULL);
     calmRounds = isCalm ? Math.min(LONGEST_CALM_ROUNDS, calmRounds + 1) : 0;
+    int needed = isBusy ? neededCalmRounds : Math.min(neededCalmRounds, LONGEST_IDLE_CALM_ROUNDS);
     if (bearable < thirds) {
       fallTo(bearable);
-    } else if (thirds < granted && calmRounds >= neededCalmRounds) {
+    } else if (thirds < granted && calmRounds >= needed) {
       thirds = granted;
       isOnTrial = true;
       calmRounds = 0;

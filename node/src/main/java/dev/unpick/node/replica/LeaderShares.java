@@ -47,8 +47,9 @@ final class LeaderShares {
    *
    * @param due the groups that prefer it
    * @param thirds see {@link Capacity}
+   * @param busy whether any of its leaders has work
    */
-  record Standing(int leaders, int due, int thirds) {
+  record Standing(int leaders, int due, int thirds, boolean busy) {
     /** Halfway through a change by one leader, after some others. */
     private double level(double change) {
       double capacity = Math.max(LEAST_CAPACITY, (double) thirds / Capacity.FULL);
@@ -93,6 +94,7 @@ final class LeaderShares {
   private final Map<Integer, Move> moves = new HashMap<>();
   private Map<String, Fellow> fellows = Map.of();
   private int due;
+  private boolean isBusy;
   private int thirds = Capacity.FULL;
   private long round;
   private int switchingRounds;
@@ -111,6 +113,7 @@ final class LeaderShares {
       List<Led> led, int preferredBy, int capacity, Map<String, Fellow> heard) {
     round++;
     due = preferredBy;
+    isBusy = led.stream().anyMatch(it -> it.load != Load.IDLE);
     slowedIn = capacity < thirds ? round : slowedIn;
     thirds = capacity;
     fellows = Map.copyOf(heard);
@@ -143,7 +146,7 @@ final class LeaderShares {
   /** Without the leaders that are on their way out. */
   synchronized Standing standing() {
     int leaving = (int) moves.keySet().stream().filter(tenures::containsKey).count();
-    return new Standing(tenures.size() - leaving, due, thirds);
+    return new Standing(tenures.size() - leaving, due, thirds, isBusy);
   }
 
   private void follow(List<Led> led) {

@@ -126,7 +126,9 @@ final class Paces {
     }
     int granted = grantedThirds(steal.grantedPercent());
     int before = capacity.thirds();
-    capacity.judge(sign, granted);
+    boolean isBusy =
+        standing.get().busy() || fellows.values().stream().anyMatch(it -> it.standing.busy());
+    capacity.judge(sign, granted, isBusy);
     if (capacity.thirds() != before) {
       LOG.info(
           "This node can carry {} thirds of its share of leaders. Pauses: {}. Its disk is {}, and"
@@ -177,6 +179,7 @@ final class Paces {
         .number(own.leaders())
         .number(own.due())
         .number(own.thirds())
+        .flag(own.busy())
         .toBytes();
   }
 
@@ -190,7 +193,7 @@ final class Paces {
             in.number(),
             (int) in.number(),
             in.number(),
-            new Standing((int) in.number(), (int) in.number(), (int) in.number()),
+            new Standing((int) in.number(), (int) in.number(), (int) in.number(), in.flag()),
             round));
   }
 

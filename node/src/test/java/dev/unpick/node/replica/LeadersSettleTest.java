@@ -78,6 +78,18 @@ class LeadersSettleTest {
   }
 
   @Test
+  void onceTrafficHasEndedTwoCalmMinutesAreEnough_howeverOftenItHasRelapsed() {
+    first.paused = leaders -> leaders > 70 ? 0.3 : 0;
+    model.run(600);
+    first.paused = _ -> 0;
+    assertThat(model.run(200)).isZero();
+
+    model.load = Load.IDLE;
+    model.run(20);
+    assertThat(model.misplaced()).isZero();
+  }
+
+  @Test
   void twoSlowMachinesDoNotGiveEverythingToTheThird() {
     first.steal = () -> 0.5;
     model.machine(1).steal = () -> 0.5;
