@@ -67,7 +67,7 @@ The model (`ModelMachines`, with the real meters and rules) found three more bef
 Six real nodes in three zones, with 123 groups under light load on crowded cores, one run: after a zone was killed the survivors led 25, 37, 20 and 41, and 4 s later 30, 32, 29 and 32, by 14 moves.
 Its 41 groups went back by 47 moves. No write took over 0.9 s from the kill on.
 
-A fault run with slow syncs and about 600 partitions gave no verdict. It acknowledged its 300 writes a second through 13 slow disks and a kill. But `Health` asks every node once for each group, and one pass outlasted its three minutes.
+A fault run with slow syncs and about 600 partitions gave no verdict. It acknowledged its 300 writes a second through 14 slow disks and a kill. But `Health` asks every node once for each group, and one pass outlasted its three minutes.
 Each of the 37 groups that it reported as hung had a leader and two followers by then. The stores were not checked.
 
 ## What it costs
