@@ -38,6 +38,7 @@ final class Drafter {
   private final JobContexts contexts;
   private final Findings findings;
   private final Publisher publisher;
+  private final Seal seal;
   private final ReadingAhead ahead;
 
   Drafter(
@@ -48,6 +49,7 @@ final class Drafter {
       JobContexts contexts,
       Findings findings,
       Publisher publisher,
+      Seal seal,
       Tallies tallies) {
     ahead = new ReadingAhead(contexts, tallies);
     this.parts = parts;
@@ -57,6 +59,7 @@ final class Drafter {
     this.contexts = contexts;
     this.findings = findings;
     this.publisher = publisher;
+    this.seal = seal;
   }
 
   /**
@@ -129,6 +132,12 @@ final class Drafter {
       this.setting = setting;
       this.taken = taken;
       this.visits = visits;
+    }
+
+    /** A seal refuses writes everywhere until this is drafted, and lets no more work join. */
+    @Override
+    public boolean isUrgent() {
+      return seal.isPending() || publisher.partial().seal().covers(null);
     }
 
     @Override

@@ -330,7 +330,7 @@ public final class RepairAttempt {
   private void draftOn() {
     Jobs.Job job = own.neighbours.pause(number) ? null : own.picker.nextDraft(own.frontier.get());
     if (job != null) {
-      own.jobs.start(job, overtakes());
+      own.jobs.start(job, job.isUrgent() || overtakes());
     }
   }
 
