@@ -14,6 +14,10 @@ import static dev.unpick.testkit.ShopAndBank.handler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.control.Outage;
+import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.sdk.Context;
@@ -22,8 +26,10 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.ShopAndBank.In;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -31,6 +37,7 @@ import org.junit.jupiter.api.Test;
  * hold, so whatever relies on that must not get at the tariff.
  */
 final class SwitchGuardTest {
+  private static final int POST = 3;
   private static final Endpoint<In> LOWER = endpoint("lower");
   private static final Endpoint<In> ASK = endpoint("ask");
   private static final Endpoint<In> SET = endpoint("set");
@@ -87,7 +94,7 @@ final class SwitchGuardTest {
     }
   }
 
-  private void switchATariffWithoutTheBank(Group... others) {
+  private void spoilATariffAndAnOrder() {
     ann.insert(ACCOUNTS, "a", Map.of("limit", 50));
     ann.insert(ORDERS, "a", Map.of("held", 0));
     ann.insert(LINES, "a/1", Map.of("price", 10));
@@ -95,6 +102,10 @@ final class SwitchGuardTest {
     unpick.as("bot").set(PRICE, "a/1", 99L);
     unpick.as("bot").set(RATE, "a", 1L);
     ann.call(CHECKOUT, new In("a", 0));
+  }
+
+  private void switchATariffWithoutTheBank(Group... others) {
+    spoilATariffAndAnOrder();
     unpick.cluster().group(2).stop(0);
     List.of(others).forEach(other -> other.stop(0));
     repair = unpick.startRevoking("bot");
@@ -165,6 +176,76 @@ final class SwitchGuardTest {
     unpick.cluster().group(4).start();
     unpick.finish(repair);
     assertThat(unpick.get(RATE, "a")).isEqualTo(insured);
+  }
+
+  /** Returns as the post is about to hear of a seal, with the sealed rounds that it is sent. */
+  private List<Outage> revokeUntilARoundIsSealed() {
+    var rounds = new ArrayList<Outage>();
+    MemoryCluster cluster = unpick.cluster();
+    cluster.setConditions(
+        new Conditions() {
+          @Override
+          public long[] messageDelays(int from, int to) {
+            return new long[] {from == Catalog.COORDINATOR ? 50_000 : 200};
+          }
+        });
+    cluster
+        .network()
+        .setTap(
+            (from, to, message) -> {
+              if (from == Catalog.COORDINATOR && to == POST) {
+                sealedRoundsIn(message).forEach(rounds::add);
+              }
+            });
+    cluster.group(2).stop(0);
+    repair = unpick.startRevoking("bot");
+    unpick.settleAfterEachWrite(false);
+    assertThat(cluster.timeline().runUntil(() -> !rounds.isEmpty(), Duration.ofSeconds(5))).isTrue();
+    return rounds;
+  }
+
+  private static Stream<Outage> sealedRoundsIn(byte[] message) {
+    return Envelope.CODEC.decode(message).frames().stream()
+        .flatMap(
+            it ->
+                it instanceof Frame.Control control
+                    ? ControlCodec.DIRECTIVE.decode(control.bytes()).drafts().stream()
+                    : Stream.empty())
+        .flatMap(it -> Stream.ofNullable(it.outage()))
+        .filter(Outage::sealed);
+  }
+
+  @Test
+  void aSealThatOutlastsTheCoordinatorHoldsUpOnlyWhatReliesOnTheBank() {
+    spoilATariffAndAnOrder();
+    ann.call(INSURE, new In("b", 1));
+    revokeUntilARoundIsSealed();
+    unpick.cluster().coordinator().stop(0);
+    letASealPass();
+    assertThat(unpick.get(RATE, "a")).isEqualTo(1);
+
+    ann.set(INSURED, "a", 3L);
+    assertWaits(() -> ann.call(INSURE, new In("a", 4)));
+
+    unpick.cluster().coordinator().start();
+    letASealPass();
+    assertThat(unpick.get(RATE, "a")).isEqualTo(5);
+    assertThat(unpick.get(INSURED, "a")).isEqualTo(3);
+  }
+
+  @Test
+  void aRoundIsSealedAnewIfItReachesMoreThanWasAnnounced() {
+    spoilATariffAndAnOrder();
+    List<Outage> rounds = revokeUntilARoundIsSealed();
+
+    ann.call(INSURE, new In("b", 1));
+    letASealPass();
+
+    assertThat(unpick.get(RATE, "a")).isEqualTo(5);
+    assertThat(rounds)
+        .filteredOn(it -> it.clearance() != null)
+        .isNotEmpty()
+        .noneMatch(it -> it.round() == rounds.getFirst().round());
   }
 
   @Test

@@ -209,7 +209,7 @@ final class OutageRounds {
             && Math.abs(now - switchedAt) >= UNSEALED_MICROS
             && (widening.isOn()
                 || present.stream().anyMatch(it -> stageOf(it, round) == Outage.Stage.WANTS_SEAL));
-    return seals ? next(round.absent(), round.since(), true, now) : round.with(clearance);
+    return seals ? next(round.absent(), round.since(), reach(round), now) : round.with(clearance);
   }
 
   private Outage whileSealed(Outage round, long now) {
@@ -226,9 +226,13 @@ final class OutageRounds {
     if (clearance == null) {
       return round;
     }
+    if (!Objects.requireNonNull(round.bound()).includes(clearance.reach())) {
+      // Requests that rely on the rest of it have been let in.
+      return next(round.absent(), round.since(), clearance.reach(), now);
+    }
     widening.end(now);
     owed.add(repair.epoch(), presentIn(round), round.with(clearance));
-    return next(round.absent(), round.since(), false, now);
+    return next(round.absent(), round.since(), null, now);
   }
 
   /** Null until the frontier has passed the moment at which all were first ready. */
@@ -252,13 +256,15 @@ final class OutageRounds {
     long since = Math.max(earliestClock.getAsLong(), floor.clock());
     return reports.partitions().stream().allMatch(it -> reports.callees(it).since(since).areAny())
         ? null
-        : next(absent, since, false, now);
+        : next(absent, since, null, now);
   }
 
-  private Outage next(Set<Integer> absent, long since, boolean sealed, long now) {
+  /** A round is sealed if it has a bound. */
+  private Outage next(Set<Integer> absent, long since, @Nullable Reach bound, long now) {
+    boolean sealed = bound != null;
     long round = Hashes.of(Hashes.of(repair.epoch(), now), ++rounds);
     order = sealed ? 0 : order;
-    return new Outage(round, absent, since, sealed, null);
+    return new Outage(round, absent, since, sealed, null, bound);
   }
 
   private Outage.@Nullable Survey surveyOf(int partition, @Nullable Outage round) {

@@ -18,24 +18,38 @@ import org.jspecify.annotations.Nullable;
  * @param since the repair changes nothing before this clock value any more
  * @param sealed no live action may join. Only such a round's clearance lets anything switch, and
  *     any other's serves to find out whether a seal is worth it
+ * @param bound while a sealed round has no clearance, the most that this will reach
  */
 public record Outage(
-    long round, Set<Integer> absent, long since, boolean sealed, @Nullable Clearance clearance) {
-  public static final Codec<Outage> CODEC =
-      new Codec<>(
-          (out, it) ->
-              out.signed(it.round)
-                  .list(it.absent, Encoder::count)
-                  .number(it.since)
-                  .flag(it.sealed)
-                  .optional(it.clearance, Clearance::write),
-          in ->
-              new Outage(
-                  in.signed(),
-                  new TreeSet<>(in.list(Decoder::count)),
-                  in.number(),
-                  in.flag(),
-                  in.optional(Clearance::read)));
+    long round,
+    Set<Integer> absent,
+    long since,
+    boolean sealed,
+    @Nullable Clearance clearance,
+    @Nullable Reach bound) {
+  public static final Codec<Outage> CODEC = new Codec<>(Outage::write, Outage::read);
+
+  /** Only cleared rounds are stored, and they have no bound. */
+  private static void write(Encoder out, Outage it) {
+    out.signed(it.round)
+        .list(it.absent, Encoder::count)
+        .number(it.since)
+        .flag(it.sealed)
+        .optional(it.clearance, Clearance::write);
+    if (it.clearance == null) {
+      out.optional(it.bound, Reach.CODEC.writer());
+    }
+  }
+
+  private static Outage read(Decoder in) {
+    long round = in.signed();
+    var absent = new TreeSet<>(in.list(Decoder::count));
+    long since = in.number();
+    boolean sealed = in.flag();
+    Clearance clearance = in.optional(Clearance::read);
+    Reach bound = clearance == null ? in.optional(Reach.CODEC.reader()) : null;
+    return new Outage(round, absent, since, sealed, clearance, bound);
+  }
 
   /** How far a partition has got in a round. */
   public enum Stage {
@@ -80,6 +94,6 @@ public record Outage(
   }
 
   public Outage with(@Nullable Clearance other) {
-    return new Outage(round, absent, since, sealed, other);
+    return new Outage(round, absent, since, sealed, other, null);
   }
 }

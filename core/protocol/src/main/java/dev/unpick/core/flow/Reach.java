@@ -78,6 +78,13 @@ public record Reach(Map<String, Fields> fields, Callees calls) {
     return !calls.include(later.calls);
   }
 
+  /** Whether it has all that another could change. */
+  public boolean includes(Reach other) {
+    return calls.include(other.calls)
+        && other.fields.entrySet().stream()
+            .allMatch(it -> touches(it.getKey()) && fieldsOf(it.getKey()).include(it.getValue()));
+  }
+
   /** Whether a handler's calls could change, appear or vanish. */
   public boolean isCalled(String service, String handler) {
     return handler.equals(Flows.UNKNOWN_HANDLER) || calls.include(service, handler);
