@@ -40,7 +40,7 @@ A partition stores the reach under which it has switched, and for each key the f
 
 What it may write is then held too. By induction, every action that the absent service can change writes only fields in the reach, none of which has switched under its key. And it calls only handlers whose fields were held under every key.
 
-- **The reach must have all that ran before the switch.** So until a seal has its clearance, an action waits if it may write a key with a draft, or reads what its handler never has. That is the cost in the bench's last three columns.
+- **The reach must have all that ran before the switch.** So until a seal has its clearance, an action waits if it may write a key with a draft, or reads what its handler never has. That is the cost in the bench's last three columns. It has [since been narrowed](refusals-amid-restarts.md#a-sealed-round-refused-too-much-k449).
 - **A wrong guess: the reach can stay frozen.** Then a handler's first read of a held field waited for the whole outage under every key, and a call waited for a service that was back. Four tests caught that. Now the refusal teaches the handler's reads and asks for another seal, whose reach replaces the last. Only the calls of an earlier reach still count, since others could get at what has switched under it.
 - **Another: an earlier reach with fewer calls must be kept whole.** Seed 178882942317 then had a write wait for a service that was back.
 - **A third: only what an action reads makes it change.** In seed 309348495318 a call whose withdrawal was waiting ran on a key that had switched. Such a call now waits too.

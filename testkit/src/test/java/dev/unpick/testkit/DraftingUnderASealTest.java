@@ -20,7 +20,9 @@ import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Writes wait for what is left to draft under a seal, so that does not wait for a node's budget. */
+/**
+ * Writes wait for what is left to draft under a seal, so that does not wait for a node's budget.
+ */
 final class DraftingUnderASealTest {
   record Sale(String item) {}
 

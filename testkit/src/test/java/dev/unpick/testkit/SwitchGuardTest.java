@@ -200,7 +200,8 @@ final class SwitchGuardTest {
     cluster.group(2).stop(0);
     repair = unpick.startRevoking("bot");
     unpick.settleAfterEachWrite(false);
-    assertThat(cluster.timeline().runUntil(() -> !rounds.isEmpty(), Duration.ofSeconds(5))).isTrue();
+    assertThat(cluster.timeline().runUntil(() -> !rounds.isEmpty(), Duration.ofSeconds(5)))
+        .isTrue();
     return rounds;
   }
 

@@ -139,7 +139,9 @@ final class AttemptParts {
     arrivals =
         new Arrivals(
             parts, space, number, messenger.links(), amendments, notices, redoing, overtaker);
-    var drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher, fence.seal(), tallies);
+    var drafter =
+        new Drafter(
+            parts, number, keys, queue, contexts, findings, publisher, fence.seal(), tallies);
     var draftSpiller =
         new DraftSpiller(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
     sources = List.of(previews, beforeNewFields, patchScan, redoing);
