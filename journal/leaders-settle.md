@@ -72,6 +72,6 @@ Each of the 37 groups that it reported as hung had a leader and two followers by
 
 ## What it costs
 
-- A node that runs half the time loses its leaders about a second later: 4.7 s in one fault run.
+- A node that runs half the time loses its leaders about a second later: 4.7 and 5.8 s in two faults, and 11.3 s just after a fellow had been slow.
 - One that was slow twice within an hour waits a minute for them, and longer each time.
 - Leaders are counted, not weighed. A machine with the hot partitions can still be the last.
