@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.history.Changes;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -13,6 +14,7 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,19 @@ final class AmendedLinesTest {
                 AmendedInput.mayHaveBeenGuessed(
                     Json.treeOrText(asked), Json.treeOrText(Json.write(it))))
         .containsExactly(true, false, false);
+  }
+
+  /** It looks just like an amended price that a repair changes. */
+  @Test
+  void anAmendedNumericIdDoesNotPassToAnotherItem() {
+    String order =
+        Changes.Changed.of("{\"lines\":[{\"sku\":17,\"count\":1}]}")
+            .withLists(Json.treeOrText("{\"lines\":{\"0\":{\"sku\":18}}}"));
+
+    String repaired = Changes.apply("{\"lines\":[{\"sku\":4,\"count\":1}]}", order);
+
+    KnownBug.stillBreaks(
+        () -> assertThat(Json.treeOrText(repaired).get("lines").isArray()).isFalse());
   }
 
   private static Invoice invoice(long price, long count) {

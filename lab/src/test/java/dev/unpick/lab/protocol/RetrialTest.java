@@ -143,6 +143,17 @@ final class RetrialTest {
   }
 
   @Test
+  void norDoesOneThatOnlyAnAbsentCallerHasSpoilt() {
+    bot.call(ORDER, purchase("junk", 100, 0));
+    draftWithoutPublishing();
+
+    KnownBug.stillBreaks(() -> assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 50, 0)));
+
+    finish();
+    assertThat(unpick.get(COINS, "p")).isEqualTo(100);
+  }
+
+  @Test
   void norDoesAGuardThatHoldsOnTheLiveValueAndOnTheDraft() {
     bot.call(BUY, purchase("junk", -10, 0));
     bot.call(ORDER, purchase("more junk", -90, 0));
