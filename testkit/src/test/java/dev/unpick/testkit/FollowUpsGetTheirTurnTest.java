@@ -19,9 +19,12 @@ import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What comes after a repair needs no quiet moment, and no service that it does not reach. */
 final class FollowUpsGetTheirTurnTest {
@@ -134,8 +137,9 @@ final class FollowUpsGetTheirTurnTest {
     assertThat(unpick.repairs()).hasSizeLessThan(7);
   }
 
-  @Test
-  void aCorrectionLeavesThoughSomeRepairIsAlwaysWaiting() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCorrectionLeavesThoughSomeRepairIsAlwaysWaiting(boolean coordinatorRestarts) {
     unpick.as("bot").call(TELL, new Parcel("ann"));
     cluster.setConditions(
         new Conditions() {
@@ -146,7 +150,16 @@ final class FollowUpsGetTheirTurnTest {
         });
     unpick.startRevoking("bot");
 
-    revokeIdleAgentsUntil(() -> unpick.receivers().sent(MAIL).size() > 1, 4);
+    var restartedAt = new AtomicLong(cluster.timeline().now());
+    revokeIdleAgentsUntil(
+        () -> {
+          if (coordinatorRestarts && cluster.timeline().now() - restartedAt.get() > 4_000_000) {
+            restartedAt.set(cluster.timeline().now());
+            cluster.coordinator().restart();
+          }
+          return unpick.receivers().sent(MAIL).size() > 1;
+        },
+        4);
 
     assertThat(unpick.receivers().sent(MAIL))
         .containsExactly(new Parcel("ann"), new Parcel("sorry"));
@@ -169,25 +182,6 @@ final class FollowUpsGetTheirTurnTest {
 
     assertThat(unpick.receivers().sent(MAIL)).endsWith(new Parcel("sorry"));
     assertThat(unpick.exists(south.shipped, "own")).as("its own follow-up came first").isFalse();
-  }
-
-  /** Nor does any leader of the coordinator last for ten seconds. */
-  @Test
-  void orThoughNoCoordinatorHearsEveryService() {
-    unpick.as("bot").call(TELL, new Parcel("ann"));
-    Group one = cluster.partitionOf("north", "p");
-    Group other = cluster.partitionOf("south", "p");
-    other.stop(0);
-
-    unpick.startRevoking("bot");
-    for (int turn = 0; turn < 8; turn++) {
-      run(4000);
-      (turn % 2 == 0 ? one : other).stop(0);
-      cluster.coordinator().restart();
-      (turn % 2 == 0 ? other : one).start();
-    }
-
-    assertThat(unpick.receivers().sent(MAIL)).endsWith(new Parcel("sorry"));
   }
 
   @Test
