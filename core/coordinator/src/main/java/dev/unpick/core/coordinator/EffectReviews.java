@@ -73,7 +73,7 @@ final class EffectReviews {
   private LeadCounts counts = new LeadCounts();
   private OutageSurvey survey;
 
-  /** The absent partitions that the last outcome of the open review has done without. */
+  /** The partitions that the last outcome of the open review has done without. */
   private Set<Integer> doneWithout = Set.of();
 
   private long startedAt;
@@ -341,18 +341,18 @@ final class EffectReviews {
     if (silentSince.isEmpty() || !counts.isOverWithout(it -> isAbsent(it, now))) {
       return false;
     }
-    var absent = new TreeSet<>(counts.needed());
-    absent.removeIf(it -> !isAbsent(it, now));
+    Set<Integer> unfinished = counts.unfinished(it -> isAbsent(it, now));
     // A step's search also climbs to callers, which no survey follows.
     boolean isSurveyed = kind == Review.Kind.DECISIONS;
     List<Integer> unasked = isSurveyed ? present(survey.unanswered()) : List.of();
     unasked.forEach(partition -> briefIfDue(partition, Request.SURVEY, patienceWith(unasked), now));
     if (isSurveyed) {
-      absent.addAll(survey.unanswered());
+      unfinished.addAll(survey.unanswered());
     }
-    if (unasked.isEmpty() && !absent.equals(doneWithout)) {
-      doneWithout = absent;
-      var reached = isSurveyed ? survey.reachedFrom(absent) : new TreeSet<>(reports.partitions());
+    if (unasked.isEmpty() && !unfinished.equals(doneWithout)) {
+      doneWithout = unfinished;
+      var reached =
+          isSurveyed ? survey.reachedFrom(unfinished) : new TreeSet<>(reports.partitions());
       boolean isFirst = state.outcome == null || !isOpen(state.outcome.scope().link());
       if (!isFirst) {
         reached.retainAll(state.withinReach);

@@ -90,11 +90,15 @@ final class LeadCounts {
     return awaited;
   }
 
-  /** Those without which the search cannot end. */
-  Set<Integer> needed() {
-    Set<Integer> needed = awaited();
-    unacknowledged.values().forEach(needed::addAll);
-    return needed;
+  /**
+   * Those from which the search may yet go on, once it {@linkplain #isOverWithout is over without}
+   * the absent. A partition that is up may still be following an absent one's leads.
+   */
+  Set<Integer> unfinished(IntPredicate absent) {
+    Set<Integer> unfinished = awaited();
+    unacknowledged.values().forEach(unfinished::addAll);
+    unfinished.removeIf(it -> !absent.test(it) && !behind.containsKey(it));
+    return unfinished;
   }
 
   /** Whether all that is left goes to or comes from some absent partitions. */

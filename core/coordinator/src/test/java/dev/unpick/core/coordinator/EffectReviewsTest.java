@@ -8,6 +8,7 @@ import dev.unpick.core.control.MovePage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.control.ReviewStatus;
 import dev.unpick.core.control.Version;
+import dev.unpick.core.flow.Flows;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Outputs;
@@ -181,6 +182,34 @@ class EffectReviewsTest {
     step(2);
 
     assertThat(briefs.get(3).outcome().extent()).isEqualTo(Review.Extent.WHOLE);
+  }
+
+  /**
+   * N6201. Partition 1 has answered the survey in the first outage, and is absent in the second.
+   */
+  @Test
+  void aPartitionThatStillFollowsTheLeadsOfAnAbsentOneGetsNoWholeOutcome() {
+    lead(Review.Kind.DECISIONS);
+    step(2);
+    long link = link();
+    countNothingFrom(3, link);
+    count(1, link, Map.of(2, 1L), Map.of());
+    count(2, link, Map.of(), Map.of());
+
+    for (int absent : List.of(2, 1)) {
+      silentSince.clear();
+      silentSince.put(absent, now);
+      now += Maintenance.OUTAGE_MICROS;
+      IntStream.rangeClosed(1, PARTITIONS)
+          .filter(it -> it != absent)
+          .forEach(it -> reviews.receive(it, new ReviewMessage.Surveyed(link, Flows.NONE), now));
+      step(2);
+    }
+    assertThat(briefs.get(2).outcome().extent()).isEqualTo(Review.Extent.PARTIAL);
+
+    count(2, link, Map.of(), Map.of(1, 1L));
+    step(2);
+    assertThat(briefs.get(2).outcome().extent()).isEqualTo(Review.Extent.WHOLE);
   }
 
   @Test
