@@ -33,6 +33,7 @@ Leads carry only the review's number. A partition that lacks it asks for a brief
 
 **A long outage.** After 30 s the partitions that the absent cannot reach get their outcome, as before. At first the design then began anew when the absent returned, as 0.7.0 did.
 With two services away for 40 s in turn, every review would be partial. So the search stays open and goes on.
+That let one review meet two outages, and the first build then [freed a refund too soon](bugs/N6201-refund-leaves-after-two-outages.md).
 
 ## The relay
 
@@ -68,11 +69,13 @@ At 2,000 partitions on 24 machines, one run each, with other changes between the
 |---|---|
 | 0.7.0, on two days' machines | 98, and 556 |
 | Reviews in memory, with a coordinator that keeps up | 188 |
-| Stored reviews, before follow-ups gathered | 88 |
+| Stored reviews | 88 |
+| The same, with a zone lost. 0.7.0 took 195 | 137 |
+| And follow-ups that gather, with no fault | 66 |
 
 ## What it costs
 
-- A commit for each hop of a search, and a few for each review in the coordinator.
+- A commit for each hop of a search, and a few for each review in the coordinator. N4509's script has 12,000 hops, and allows 90 s. It passed twice, and once needed 92 s, on a machine with a load of over 300. Sending leads before their commit was not tried.
 - A new leader reads what the last reviews found in its partition before it serves. That was not timed.
 - After a large repair, a voided booking's result stands up to 30 s longer.
 
