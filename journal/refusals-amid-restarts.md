@@ -38,10 +38,15 @@ It also fits the 3.9 s above, with 30,846 refusals away from the damage: the coo
 
 The unsealed round before it has already worked out a reach. A sealed round now announces that as its **bound**, and a request that reads nothing within the bound passes, as it would after the clearance.
 If the round's reach turns out wider, nothing is cleared, and another is sealed with the wider bound. Reads are only learned, so that ends.
+The same run of the rig then had 55 refusals, and the live p99 fell from 311 to 44 ms. The rig's kills and `lab bench outage` were not run again.
 
 A leader that is new under a seal has no bound until the coordinator speaks, and refuses as before. Calls wait as before too. The bound is not stored.
 
 Tests: `SwitchGuardTest.aSealThatOutlastsTheCoordinatorHoldsUpOnlyWhatReliesOnTheBank` and `aRoundIsSealedAnewIfItReachesMoreThanWasAnnounced`.
+
+## In the simulator
+
+With both changes, 200 fresh seeds of `--outages`, 40 of `--restarts` and 24 mixed ones showed no third value. Seed 686577010241 of `--outages` fails `MoneyStartsFromTheLedger`, and does so without them too.
 
 ## What is left
 

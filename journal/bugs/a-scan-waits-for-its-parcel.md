@@ -20,3 +20,5 @@
 A request that reads a field whose value does differ still waits for the switch, and so does any that reads a wrong cell under a seal. The expected failures in `RetrialTest` and `WhatRepairsLeaveTest` stay. Their handlers declare nothing, so only a frontier or a round could prove their values final.
 
 **Tests.** `RetrialTest.aRequestThatFailsWhetherOrNotAWrongRowExistsIsRejectedAtOnce`, which failed without the fix, and the two after it for requests that must still wait.
+
+**Measured.** At the whole peak season a rejected scan waited 25.8 s before the fix (4df626eaf), and 2.0 s after it (74d1cc557). Each is one run, and other changes lie between them.
