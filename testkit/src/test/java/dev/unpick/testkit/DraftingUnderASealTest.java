@@ -74,7 +74,7 @@ final class DraftingUnderASealTest {
             return refused == 0 ? 95_000 : 1_000_000;
           }
 
-          /** The seal then arrives in the middle of a job, with more sales queued behind it. */
+          // The seal then arrives in the middle of a job, with more sales queued behind it.
           @Override
           public long[] messageDelays(int from, int to) {
             return new long[] {8_000};
