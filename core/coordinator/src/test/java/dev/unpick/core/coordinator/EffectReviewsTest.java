@@ -20,6 +20,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.sdk.Service;
+import dev.unpick.testsupport.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ class EffectReviewsTest {
 
   private Staging staging;
   private RepairStore repairStore;
+  private Reports reports;
   private EffectReviews reviews;
   private long term;
   private long now = 1_000_000;
@@ -52,8 +54,8 @@ class EffectReviewsTest {
     now += MICROS_PER_STEP;
     staging = new Staging(store, ++term, 16);
     repairStore = new RepairStore(staging);
-    var reports = new Reports(staging, catalog);
-    report(reports, Version.NONE, now);
+    reports = new Reports(staging, catalog);
+    report(reports, 1, now);
     var host = new EffectReviews.Host(staging, repairStore, reports, outputs, silentSince);
     reviews = new EffectReviews(kind, host, now);
   }
@@ -212,6 +214,22 @@ class EffectReviewsTest {
     assertThat(briefs.get(2).outcome().extent()).isEqualTo(Review.Extent.WHOLE);
   }
 
+  /** N6202. The new leader may have more memory. */
+  @Test
+  void aSearchThatWasGivenUpIsTriedAgainByANewLeader() {
+    lead(Review.Kind.DECISIONS);
+    step(2);
+    reviews.receive(1, new Counts(link(), true, Map.of(), List.of(), Map.of()), now);
+    step(2);
+    assertThat(briefs.get(1).outcome().extent()).isEqualTo(Review.Extent.TOO_FAR);
+
+    report(reports, 2, now);
+    now += 10_000_000;
+    step(2);
+
+    KnownBug.stillBreaks(() -> assertThat(briefs.get(1).open()).isNotNull());
+  }
+
   @Test
   void aLossBeginsAnotherSearch_andNoEarlierOutcomeCounts() {
     lead(Review.Kind.DECISIONS);
@@ -228,13 +246,13 @@ class EffectReviewsTest {
     assertThat(link()).isNotEqualTo(link);
   }
 
-  /** Every partition says which review it goes by. */
-  private static void report(Reports reports, Version review, long now) {
-    var part = new ReviewStatus.Part(true, review);
+  /** A leader of every partition says that it has sources, and waits. */
+  private static void report(Reports reports, long tenure, long now) {
+    var part = new ReviewStatus.Part(true, Version.NONE);
     var status = new ReviewStatus(0, part, part, 0, 0);
     var report =
         new Report(
-            new Version(1, 1 + review.count()),
+            new Version(tenure, 1),
             now,
             0,
             2,
