@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
@@ -73,7 +74,12 @@ record StoredRepair(long stoppedAt, List<List<Batch>> logs, List<Attempt> receiv
     return new StoredRepair(
         in.number(),
         in.list(log -> log.list(BatchCodec.BATCH.reader())),
-        in.list(attempt -> Json.read(attempt.text(), Attempt.class)));
+        in.list(attempt -> received(attempt.text())));
+  }
+
+  /** Earlier releases' attempts had no turn, and a receiver has no use for it. */
+  private static Attempt received(String json) {
+    return Json.read(Json.write(Json.read(json, ObjectNode.class).put("turn", "live")), Attempt.class);
   }
 
   /** The cluster a second later, with today's code and no leader that has run yet. */
