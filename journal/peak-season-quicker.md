@@ -33,7 +33,7 @@ All are on the same 24 machines of 8 cores, in the order A, 0.7.0, B, B with the
 | Live p99 during, ms | 250; 500 | 385 | 239 | 778 | 258 | 635 | 1,131 |
 | The same in the switch's worst second | 500 | 1,933 | 514 | 2,588 | 708 | 1,122 | 1,892 |
 | Longest refusal, s | 3 | 5.0 | 25.8 | 6.2 | 1.2 | 3.7 | 4.6 |
-| Leaders that moved in the repair, with no fault | | Over 900 | About 110 | 84 | 4 | | |
+| Leaders that moved in the repair, with no fault | | About 1,050 | About 110 | 84 | 4 | | |
 
 The phases are as the coordinator showed them every 2 s. In the runs with a fault, our watcher asked a node of the lost zone. The last column's are from the jobs' CPU, to 3 s.
 The fault in B came late, by our slowness, when most was drafted. No run had a rolling restart. 0.7.0's needless decision is probably a mail's `outcome-unknown`: it had such a question though no node had failed.
@@ -73,7 +73,7 @@ The changes landed side by side, so the runs separate them only by phase.
 **It is the design, and not the crowding.** The shape `fleet` ran on those 24 machines with 4df626eaf, a third idle. A script killed a random service's leader each second, the coordinator's every fifth time, and a whole service every 3 s.
 The benchmark's own killer cannot reach other machines, and aims at the partitions with most left, so this is milder.
 
-The run was right, in 28.9 s. 98% was drafted after 7 s. A restarted service was silent for 6 to 10 s, and each silence held up the next step, so nothing was published until second 19. Writes were refused for up to 10.9 s, and rejected ones for 16.
+The run was right, in 28.9 s. 99% was drafted after 6 s. A restarted service was silent for 6 to 10 s, and each silence held up the next step, so nothing was published until second 19. Writes were refused for up to 10.9 s, and rejected ones for 16.
 The targets of 15 and 5 s are missed. Two changes to the seal came afterwards, and have had no such run.
 
 On six machines the fleet at first [never started](bugs/N6101-a-fleet-with-tls-never-starts.md). Once it did, the repair took 148 s on cores that were 75 to 95% busy, writes were refused for 107 s, and 40,591 were not served. The checks found nothing wrong.
