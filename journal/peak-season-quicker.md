@@ -23,7 +23,7 @@ All are on the same 24 machines of 8 cores, in the order A, 0.7.0, B, B with the
 
 | | Target | 0.7.0 | A: 4df626eaf | B: 74d1cc557 | C: f8673d6d2 | B, fault at 21 s | C, fault at 10 s |
 |---|---|---|---|---|---|---|---|
-| The check | | **1 needless decision** | Right | CHECK_B | CHECK_C | Right | CHECK_Z |
+| The check | | **1 needless decision** | Right | CHECK_B | Right | Right | CHECK_Z |
 | `repair_s` | 30; 46 | 65.8 | 44.2 | 42.8 | **29.9** | 38.1 | **39.8** |
 | `blocked_s` | 1 | 1.3 | 0.9 | 1.5 | 1.5 | 2.4 | 2.3 |
 | `drained_s` | 155; 287 | 622 | 232 | 131 | 96 | 175 | 125 |
@@ -36,7 +36,7 @@ All are on the same 24 machines of 8 cores, in the order A, 0.7.0, B, B with the
 | Leaders that moved in the repair, with no fault | | About 1,050 | About 110 | 84 | 4 | | |
 
 The phases are as the coordinator showed them every 2 s. In the runs with a fault, our watcher asked a node of the lost zone. The last column's are from the jobs' CPU, to 3 s.
-The fault in B came late, by our slowness, when most was drafted. No run had a rolling restart. 0.7.0's needless decision is probably a mail's `outcome-unknown`: it had such a question though no node had failed.
+The fault in B came late, by our slowness, when most was drafted. No run had a rolling restart. 0.7.0's needless decision is a mail's `outcome-unknown`, though no node had failed.
 
 **The limit** is the repair's CPU over the cores that live traffic leaves idle: [17 s, and 23 with a zone gone](where-the-time-goes.md). Counted from C itself, 142 µs an action over 36% of 192 cores, it is 21 s.
 
@@ -84,4 +84,4 @@ That script also aimed at the laggards, and asked for the status 18 times a seco
 416e0ee6b took 41 s at a quarter of the size, on six machines, and was right. Its coordinator was not behind, which showed that the tail and the budget were bottlenecks by themselves.
 
 The check now gives the oracle half of its heap, and spills the rest to disk as `verify` does. With `-Xmx21g` and `MALLOC_ARENA_MAX=4`, that of 43 million actions held 25 GB. 0.7.0's also ended with those two settings and its stand-ins stopped, so they may be all that was needed.
-It takes 17 minutes or more, of which over half replays in serial order each repair whose revisions a follow-up has replaced.
+It takes 10 minutes, and 6 or more further minutes to replay in serial order each repair whose revisions a follow-up has replaced.
