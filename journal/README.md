@@ -195,19 +195,29 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [A lost order on a plan that is kept](a-lost-order-on-a-kept-plan.md)
 - [An upgrade is one decision](an-upgrade-is-one-decision.md)
 - [What the fixes after 0.7.0 cost](cost-of-the-fixes-after-0.7.0.md)
+- [Disks at their limits](disks-at-their-limits.md)
 - [Elections that end on slow disks](elections-on-slow-disks.md)
 - [Erasing in a database](erasing-in-a-database.md)
 - [What is from before an erasure](erasure-eras.md)
 - [When an erasure is gone](erasure-gone.md)
+- [The far end of a repair's queue lies in the store](far-visits.md)
 - [An order's first answer stands](first-answers.md)
 - [Changing formats after 0.7.0](format-changes.md)
 - [Guards after an outage](guards-after-an-outage.md)
+- [The heap at its limits](heap-at-its-limits.md)
+- [Keeping up with reports](keeping-up-with-reports.md)
 - [Later orders in a damaged backup](later-orders-in-a-damaged-backup.md)
+- [Leaders that settle](leaders-settle.md)
 - [One reader for the files that users hand in](one-reader-for-files.md)
+- [A quicker peak season](peak-season-quicker.md)
 - [The pools' wrappers](pool-wrappers.md)
+- [Refusals amid restarts](refusals-amid-restarts.md)
 - [A resumed coordinator hears every partition first](roll-call.md)
 - [The failing seeds of 0.7.0](seeds-of-0.7.0.md)
 - [Sending each row of an attached database once](sending-each-row-once.md)
+- [One copy of the revoked names for a node](shared-revocations.md)
+- [A repair takes the spare time, and awaited keys switch first](spare-time.md)
+- [Work after a repair that nothing cancels](stored-reviews.md)
 - [Unknown sums](unknown-sums.md)
 - [Where the time goes at full size, in 0.7.0 (4ce618cff)](where-the-time-goes.md)
 - [Witnesses that fail no write](witnesses-fail-no-write.md)

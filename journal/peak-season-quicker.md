@@ -23,7 +23,7 @@ All are on the same 24 machines of 8 cores, in the order A, 0.7.0, B, B with the
 
 | | Target | 0.7.0 | A: 4df626eaf | B: 74d1cc557 | C: f8673d6d2 | B, fault at 21 s | C, fault at 10 s |
 |---|---|---|---|---|---|---|---|
-| The check | | **1 needless decision** | Right | CHECK_B | Right | Right | CHECK_Z |
+| The check | | **1 needless decision** | Right | **Not finished** | Right | Right | **Not finished** |
 | `repair_s` | 30; 46 | 65.8 | 44.2 | 42.8 | **29.9** | 38.1 | **39.8** |
 | `blocked_s` | 1 | 1.3 | 0.9 | 1.5 | 1.5 | 2.4 | 2.3 |
 | `drained_s` | 155; 287 | 622 | 232 | 131 | 96 | 175 | 125 |
@@ -74,7 +74,7 @@ The changes landed side by side, so the runs separate them only by phase.
 The benchmark's own killer cannot reach other machines, and aims at the partitions with most left, so this is milder.
 
 The run was right, in 28.9 s. 99% was drafted after 6 s. A restarted service was silent for 6 to 10 s, and each silence held up the next step, so nothing was published until second 19. Writes were refused for up to 10.9 s, and rejected ones for 16.
-The targets of 15 and 5 s are missed. Two changes to the seal came afterwards, and have had no such run.
+The targets of 15 and 5 s are missed. [Two changes to the seal](refusals-amid-restarts.md) came afterwards, and have had no such run.
 
 On six machines the fleet at first [never started](bugs/N6101-a-fleet-with-tls-never-starts.md). Once it did, the repair took 148 s on cores that were 75 to 95% busy, writes were refused for 107 s, and 40,591 were not served. The checks found nothing wrong.
 That script also aimed at the laggards, and asked for the status 18 times a second, which was much of the load. Each restart there costs hundreds of TLS handshakes of 10 ms.

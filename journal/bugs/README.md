@@ -939,15 +939,19 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 
 ## Found in 0.7.0, or in its fixes
 
-- [K401: A late head hides that the last log is missing](K401-late-head-and-missing-log.md)
+- [K401: A late head hid that the last log was missing](K401-late-head-and-missing-log.md)
 - [K403: A resume that was cut short could fork its group](K403-a-resume-that-is-cut-short.md)
 - [K408: A sum that cannot be worked out is shown as nothing](K408-unknown-sum-shown-as-nothing.md)
 - [K413: `erase` did not say which refunds it drops, or how much](K413-erase-does-not-say-what-it-drops.md)
 - [K415: After a loss, a live effect is sent beside what a lost repair sent in its place](K415-live-effect-beside-its-lost-replacement.md)
-- [K416: A question after a resume invites a wrong `happened`](K416-happened-before-a-take-back.md)
+- [K416: A question after a resume invited a wrong `happened`](K416-happened-before-a-take-back.md)
 - [For a minute after an undo, an honest value was rewritten if it equalled the wrong one](K421-honest-value-rewritten-after-undo.md)
+- [K432: Leaders never settle, and one machine gets all its fellows' groups](K432-leaders-never-settle.md)
+- [K434: A coordinator that is behind takes healthy partitions for absent](K434-healthy-partitions-are-taken-for-absent.md)
+- [K440: In an overload, the Java client starves a few requests](K440-a-retry-loses-its-place.md)
+- [K449: An outage refuses six times as many writes as in 0.6.0](K449-a-round-refuses-too-much.md)
 - [N4001: A new service puts a revoked value into a field that has switched](N4001-new-service-spoils-a-switched-field.md)
-- [N4002, N4008, N4509: Refunds never leave while nodes restart](N4002-refunds-wait-while-nodes-restart.md)
+- [N4002, N4008, N4509, K431: Refunds never leave while nodes restart](N4002-refunds-wait-while-nodes-restart.md)
 - [N4003: Nothing is published while a call waits for a service that has no part in the repair](N4003-round-waits-for-a-bystander.md)
 - [N4004: After a second's absence, writes to undamaged keys are refused for the rest of the repair](N4004-guard-outlasts-a-short-outage.md)
 - [N4005, N4009: Follow-ups wait for a moment that may never come](N4005-follow-ups-wait-for-a-moment-that-never-comes.md)
@@ -1049,6 +1053,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [With `--require-name`, a pool's role could erase nothing](N4711-erase-refused-as-unnamed-pool.md)
 - [N4712: A file far past its limit exhausts the command's memory](N4712-oversized-files-fill-the-heap.md)
 - [N4801: Money that waited for decisions leaves after a stop](N4801-money-leaves-after-a-stop.md)
+- [N4802, N4805 to N4807: The console left things out](N4802-console-leaves-things-out.md)
 - [N4803: The console erased a customer whom a plan owed money, with no warning](N4803-console-erases-without-a-warning.md)
 - [N4804: The console took `ann, ben` as one key](N4804-console-takes-two-keys-as-one.md)
 - [A sound handler that inserted a row and then scanned kept the revoked price](N5001-scan-after-an-insert-strays.md)
@@ -1095,9 +1100,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N5402: A saved revocation was dropped by its own retry](N5402-saved-revocation-is-dropped-by-its-retry.md)
 - [N5403: After any erasure, calls to a returning service waited for the coordinator](N5403-calls-wait-for-the-coordinator.md)
 - [N5404: A reversal that an erased account refused was shown as compensated](N5404-reversal-is-swallowed.md)
-- [N5405: An erased customer's charge is reversed if a repair had already passed it on](N5405-handed-over-charge-is-reversed.md)
+- [N5405: An erased customer's charge was reversed if a repair had already passed it on](N5405-handed-over-charge-is-reversed.md)
 - [N5406: After an upgrade, erasing one customer dropped another's refund](N5406-refund-dropped-after-an-upgrade.md)
-- [N5407: A call that a repair adds to a request of a key's new life is erased](N5407-added-call-of-a-new-life-is-erased.md)
+- [N5407: A call that a repair added to a request of a key's new life was erased](N5407-added-call-of-a-new-life-is-erased.md)
 - [N5408: Late calls spent the balance of a key's new life, and were never debited](N5408-late-calls-spend-the-new-balance.md)
 - [An amendment passed to another item with a numeric id](N5501-an-amendment-passes-to-another-numeric-id.md)
 - [An amendment after a `keep` dropped all citations](N5502-an-amendment-after-a-keep-drops-citations.md)
@@ -1107,20 +1112,37 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`answer-changed` vanished after its advice had been taken](N5506-a-question-vanishes-after-its-advice-was-taken.md)
 - [`answer-changed` asks about reversed postings and their reversals](N5507-reversed-postings-are-asked-about.md)
 - [A wrong unit price was adjusted by 0 units](N5508-a-wrong-rate-adjusted-by-nothing.md)
-- [A posting that is kept under another cause changes its answer unasked](N5509-a-kept-postings-new-answer.md)
+- [A posting that was kept under another cause changed its answer unasked](N5509-a-kept-postings-new-answer.md)
 - [`decision holds` refunded twice after a spreadsheet had dropped leading zeros](N5601-references-respelt-by-a-spreadsheet.md)
-- [After a restore with 0.7.0, the feed refuses a cursor of this release](N5602-cursor-after-the-way-back.md)
+- [After a restore with 0.7.0, the feed refused a cursor of this release](N5602-cursor-after-the-way-back.md)
 - [`erase --no-header --key 2` erased whomever the first column named](N5603-key-ignored-without-a-header.md)
 - [While one erasure waited for a database, another erased key lost its new invoice](N5701-erasure-drops-anothers-invoice.md)
 - [When Unpick and the database were both restored, a bill was charged twice](N5702-both-restored-charges-twice.md)
 - [Erasing one customer made a reinstatement lose another](N5703-erasure-makes-a-reinstatement-lose-another.md)
-- [A new bill is not sent if its transaction has deleted one in another partition](N5704-new-bill-after-a-delete-is-not-sent.md)
-- [A bill is charged twice if one trigger moves it and another archives it](N5705-bill-moved-by-a-trigger-is-charged-twice.md)
+- [A new bill was not sent if its transaction had deleted one in another partition](N5704-new-bill-after-a-delete-is-not-sent.md)
+- [A bill was charged twice if one trigger moved it and another archived it](N5705-bill-moved-by-a-trigger-is-charged-twice.md)
 - [After a superuser's upgrade, the installation's own role could not install again](N5706-superusers-upgrade-keeps-functions.md)
+- [N6001: Two amendments of one item no longer added up](N6001-amendments-of-one-item.md)
+- [N6002: Late calls spent the new balance through a look-up](N6002-late-call-looks-up-the-new-balance.md)
+- [N6003: A wrong rate could not be refunded if the payload refused 0 units](N6003-a-wrong-rate-cannot-be-refunded.md)
+- [N6004: An erasure made a bounded retry endless](N6004-an-erased-keys-loop-never-ends.md)
+- [N6005: After an upgrade, `verify` failed a right repair of 0.7.0](N6005-verify-fails-old-amendments.md)
+- [N6006: An upgrade sent an erased customer a refund](N6006-upgrade-refunds-an-erased-customer.md)
+- [N6007: An upgrade reordered a set that was steady](N6007-upgrade-reorders-a-steady-set.md)
+- [N6008: A respelt line is believed about another real reference](N6008-a-respelt-line-is-believed.md)
+- [A database's partition that had missed an erasure lost a new invoice](N6009-attached-bill-loses-its-invoice.md)
+- [A prepared bill was charged twice after both were restored](N6010-prepared-bill-is-charged-twice.md)
+- [N6101: A fleet on separate machines never finishes starting](N6101-a-fleet-with-tls-never-starts.md)
+- [N6201: After two outages in one review, a refund leaves though its decision is open](N6201-refund-leaves-after-two-outages.md)
+- [N6202: A review that ran out of memory holds refunds, also with more memory](N6202-a-review-that-was-too-large-stays-so.md)
+- [N6202: A review that ran out of memory holds every refund, also after a restart with more](N6202-a-search-that-was-given-up-is-not-tried-again.md)
 - [A candidate that got neither yes nor no kept its group without a leader](a-candidate-for-ever.md)
 - [One night of rules differed from its second database](a-night-of-rules-that-differed.md)
+- [A scan that fails either way waits for the whole repair](a-scan-waits-for-its-parcel.md)
 - [A rejection that the right value would give too waits for the switch](a-sure-rejection-waits.md)
 - [A replica stopped as it opened, when its turn with the chores came too soon](a-turn-before-the-start.md)
+- [An erasure took the children of the customer whose key she had taken](erasure-takes-the-children-of-her-keys-last-holder.md)
 - [A bill that moved to another partition was sent again](moved-bill-is-sent-again.md)
 - [Readers awaited `read-lost` if a whole leader was lost](read-lost-that-the-oracle-denies.md)
-- [Two seeds with a resumed coordinator fail](two-seeds-with-a-resumed-coordinator.md)
+- [After a restore, a bill that is read again puts an erased customer back into a service](reread-bill-outlives-an-erasure.md)
+- [Two seeds with a resumed coordinator failed](two-seeds-with-a-resumed-coordinator.md)

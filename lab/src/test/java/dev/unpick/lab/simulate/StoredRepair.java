@@ -79,7 +79,8 @@ record StoredRepair(long stoppedAt, List<List<Batch>> logs, List<Attempt> receiv
 
   /** Earlier releases' attempts had no turn, and a receiver has no use for it. */
   private static Attempt received(String json) {
-    return Json.read(Json.write(Json.read(json, ObjectNode.class).put("turn", "LIVE")), Attempt.class);
+    return Json.read(
+        Json.write(Json.read(json, ObjectNode.class).put("turn", "LIVE")), Attempt.class);
   }
 
   /** The cluster a second later, with today's code and no leader that has run yet. */
