@@ -702,3 +702,30 @@ No fault was planted for the mark, the sums, the counters or `takesBackAnotherKe
 |---|---|---|
 | `LimitsHold` | After a loss it holds a repair to the last limit of the same approval, which it used to forget | Nothing that it showed rightly. It still does not show that no new step leaves after a lapse |
 | `WaitingEffects` | An effect whose note is hidden by an erasure may wait while any decision is open | Which decision that is |
+
+## After the speed work
+
+A second reader, a model that wrote none of them, read these changes from 416e0ee6b to ffb913165, against the promises of 0.7.0.
+It only read: it ran nothing and planted no fault, so each gap is argued from the code.
+It did not read the changes to planted faults, to `Plot`, or to most tests that are not named here. Among those are the other tests of erasure and of attached databases.
+
+| Test or check | Verdict | Why, or what would now pass |
+|---|---|---|
+| The oracle's `Erasures.place` | **Weaker** | The record says on which side of an erasure a call that only replays make belongs. `verify` passes the wrong side, and its page does not say so. The simulator has `LaterWritesStand` for it |
+| The oracle's `Trial` accepts a guessed item | **Weaker** | It asks whether the action is from 0.7.0 or before, and not whether the replay is. So today's engine may put a new amendment of an old action on any item of the list, where it should ask. `verify`'s page does not say so |
+| The oracle's `AmendedInput.of` | **Weaker** | Where amendments meet in one list and the oracle cannot find the item, it takes the model's whole input. A fault in that rule passes, since the engine shares it |
+| The oracle's `Judge`, `Subject` and `Judgement` | Stricter | A kept posting whose answer has changed must be asked about |
+| The oracle's `View` | As strict | An erased action's look-ups of its own key are empty, like its other reads. The mark is trusted, as before |
+| `WaitingEffects` | **Weaker** | An effect with an erased note may wait for nothing while any decision is open anywhere, in the simulator and in fault runs |
+| `LimitsHold` | Stricter, but **weaker** in one case | It no longer forgets a limit at a loss. But after any loss it ignores a limit of 0, so steps that leave after the approval has ended pass, up to the old limit |
+| `ReviewsEnd` | A little **weaker** | Any stored page counts as a step, where the step's number had to rise. A search that repeats its work under one link gets time. It must still end within five minutes |
+| `LaterWritesStand` | Stricter | Calls that only replays make are no longer excused |
+| `CausesSortFirst`, `Losses` | As strict | They skip only a review's packets, which are new |
+| `PacesTest` | **Weaker** than the promise | A node that loses 40% to steal was to hand over its leaders, and `status` was to name it. At 52% it now keeps a third and has no problem to name. At 54% with 16% idle it keeps all. A slow disk takes three rounds, not two. The manual has the new rule for steal; the changelog does not say that it is narrower |
+| `BalancerTest` | **Weaker** | `LeadersSettleTest` has most of its cases, but not that idle leaders go back all at once and to a cold node, nor the five seconds' wait. It gives a node that runs half the time 5 s, where about 4 were promised. It also lets one with steal and time to spare keep its leaders while paused over a fifth of the time, which the manual does not except |
+| `OpenLossBugsTest.aTrueHappened…` | **Weaker** than the expected failure, as strict as the promise | The redo may take back a payment after a true `happened`, if it asks again. The money is right only after a second answer |
+| `OrderOfCommitsTest` | Stricter, but **weaker** in one way | The read-only correction must now come out right. But the open correction is now the superuser's in the four old cases too, so a fault that only an ordinary role meets would pass them |
+| `EffectReviewsTest` | Stricter | Its three cases are kept. Messages are counted, and leaders change during a search |
+| `BackupTest.idleGroups…` | As strict | The count is still exact. The four further keys are each node's new mark and old one |
+| `RepairBudgetTest` | As strict | The same bounds hold for the whole wait |
+| `HttpConnectionsTest` | Stricter | The expected failure must now pass, with the same bound and all 64 places full |
