@@ -1134,7 +1134,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A prepared bill was charged twice after both were restored](N6010-prepared-bill-is-charged-twice.md)
 - [N6101: A fleet on separate machines never finishes starting](N6101-a-fleet-with-tls-never-starts.md)
 - [N6201: After two outages in one review, a refund leaves though its decision is open](N6201-refund-leaves-after-two-outages.md)
-- [N6202: A review that ran out of memory holds refunds, also with more memory](N6202-a-review-that-was-too-large-stays-so.md)
 - [N6202: A review that ran out of memory holds every refund, also after a restart with more](N6202-a-search-that-was-given-up-is-not-tried-again.md)
 - [A candidate that got neither yes nor no kept its group without a leader](a-candidate-for-ever.md)
 - [One night of rules differed from its second database](a-night-of-rules-that-differed.md)
@@ -1145,4 +1144,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A bill that moved to another partition was sent again](moved-bill-is-sent-again.md)
 - [Readers awaited `read-lost` if a whole leader was lost](read-lost-that-the-oracle-denies.md)
 - [After a restore, a bill that is read again puts an erased customer back into a service](reread-bill-outlives-an-erasure.md)
+- [Failing seeds after the speed work](seeds-after-the-speed-work.md)
 - [Two seeds with a resumed coordinator failed](two-seeds-with-a-resumed-coordinator.md)
