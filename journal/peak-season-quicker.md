@@ -23,7 +23,7 @@ All are on the same 24 machines of 8 cores, in the order A, 0.7.0, B, B with the
 
 | | Target | 0.7.0 | A: 4df626eaf | B: 74d1cc557 | C: f8673d6d2 | B, fault at 21 s | C, fault at 10 s |
 |---|---|---|---|---|---|---|---|
-| The check | | **1 needless decision** | Right | **Not finished** | Right | Right | **Not finished** |
+| The check | | **1 needless decision** | Right | **Ran out of heap** | Right | Right | Right |
 | `repair_s` | 30; 46 | 65.8 | 44.2 | 42.8 | **29.9** | 38.1 | **39.8** |
 | `blocked_s` | 1 | 1.3 | 0.9 | 1.5 | 1.5 | 2.4 | 2.3 |
 | `drained_s` | 155; 287 | 622 | 232 | 131 | 96 | 175 | 125 |
@@ -85,3 +85,4 @@ That script also aimed at the laggards, and asked for the status 18 times a seco
 
 The check now gives the oracle half of its heap, and spills the rest to disk as `verify` does. With `-Xmx21g` and `MALLOC_ARENA_MAX=4`, that of 43 million actions held 25 GB. 0.7.0's also ended with those two settings and its stand-ins stopped, so they may be all that was needed.
 It takes 10 minutes, and 6 or more further minutes to replay in serial order each repair whose revisions a follow-up has replaced.
+**B's check still ran out of heap,** after an hour. It had six such repairs to replay, four at once, and each takes the whole allowance. So B is only a guide. Follow-ups have since become fewer, and the check is not mended.

@@ -79,3 +79,14 @@ The night had become [14% slower](cost-of-the-fixes-after-0.7.0.md), on a host t
 In a profile the check is only 9 to 13% of the jobs, or about 3% of all. We took the rest for compiling, since the drill never made the check. It does now, and no gain shows. The cheaper comparison was not timed by itself.
 
 Not chosen: to check only a sample, or only replays whose results differ. Either lets a wrong value through. An action that ran in this very process needs no check, but none of the benchmark's did.
+
+## `wide`
+
+`wide --no-references --warm-up 20`, in turns, stopped before the check. The brackets have the seconds that the host kept the cores waiting.
+
+| | `repair_s` | `repair_cpu_s` | p99 during, ms | p50 before, ms |
+|---|---|---|---|---|
+| 4ce618cff | 7.8 (15), 6.4 (3), 11.4 (329) | 204, 167, 248 | 365, 352, 655 | 10.6, 10.5, 18.6 |
+| 4823e4424 | 9.4 (75), 9.3 (9), 7.4 (75) | 229, 236, 191 | 272, 328, 322 | 13.5, 14.5, 11.8 |
+
+**The median is 19% slower,** inside the old range, and the one quiet pair is 6.4 against 9.3. It is not traced, and the new pacing is a suspect.

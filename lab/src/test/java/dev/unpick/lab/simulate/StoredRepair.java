@@ -77,10 +77,11 @@ record StoredRepair(long stoppedAt, List<List<Batch>> logs, List<Attempt> receiv
         in.list(attempt -> received(attempt.text())));
   }
 
-  /** Earlier releases' attempts had no turn, and a receiver has no use for it. */
+  /** Earlier releases' attempts had a flag in place of their turn. A receiver needs neither. */
   private static Attempt received(String json) {
-    return Json.read(
-        Json.write(Json.read(json, ObjectNode.class).put("turn", "LIVE")), Attempt.class);
+    ObjectNode attempt = Json.read(json, ObjectNode.class).put("turn", "LIVE");
+    attempt.remove("retry");
+    return Json.read(Json.write(attempt), Attempt.class);
   }
 
   /** The cluster a second later, with today's code and no leader that has run yet. */
