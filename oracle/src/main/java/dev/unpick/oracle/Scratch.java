@@ -21,17 +21,28 @@ public final class Scratch {
 
   private final long memoryBytes;
   private final List<LazyStore> stores;
-  private final IntFunction<? extends Store> opener;
-  private final AtomicInteger spaces = new AtomicInteger();
+  private final AtomicInteger spaces;
 
   /**
    * @param opener opens an empty store, by its number from 0, once that is needed. Each takes one
    *     thread at a time
    */
   public Scratch(long memoryBytes, int storeCount, IntFunction<? extends Store> opener) {
+    this(
+        memoryBytes,
+        IntStream.range(0, storeCount).mapToObj(number -> new LazyStore(number, opener)).toList(),
+        new AtomicInteger());
+  }
+
+  private Scratch(long memoryBytes, List<LazyStore> stores, AtomicInteger spaces) {
     this.memoryBytes = memoryBytes;
-    this.opener = opener;
-    stores = IntStream.range(0, storeCount).mapToObj(LazyStore::new).toList();
+    this.stores = stores;
+    this.spaces = spaces;
+  }
+
+  /** The room for one of several replays that run at once, which spill to the same stores. */
+  Scratch dividedBy(int replays) {
+    return new Scratch(memoryBytes / replays, stores, spaces);
   }
 
   /** Everything stays in memory. */
@@ -58,12 +69,14 @@ public final class Scratch {
     return new Space(stores.get(number % stores.size()), number);
   }
 
-  private final class LazyStore {
+  private static final class LazyStore {
     private final int number;
+    private final IntFunction<? extends Store> opener;
     private @Nullable Store opened;
 
-    LazyStore(int number) {
+    LazyStore(int number, IntFunction<? extends Store> opener) {
       this.number = number;
+      this.opener = opener;
     }
 
     synchronized <T extends @Nullable Object> T with(Function<Store, T> use) {

@@ -40,9 +40,15 @@ record Survey(
     return new Survey(catalog, histories, baseline, watched, erasures, exemptions, scratch);
   }
 
+  /** For one of several replays that run at once. */
+  Survey sharedBy(int replays) {
+    return new Survey(
+        catalog, histories, baseline, watched, erasures, exemptions, scratch.dividedBy(replays));
+  }
+
   /** As it was before the first action. */
   World newWorld(Executor readers) {
-    var world = new World(catalog, watched.afresh(), erasures.afresh(), scratch);
+    var world = new World(catalog, watched.afresh(scratch), erasures.afresh(), scratch);
     if (baseline.fromClock() > 0) {
       Feed.onEach(
           baseline.stores(),

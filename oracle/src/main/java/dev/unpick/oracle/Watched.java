@@ -33,7 +33,6 @@ final class Watched {
 
   private static final int STRIPES = 64;
 
-  private final Scratch scratch;
   private final int windowActions;
   private final int stretch;
   private final BloomFilter wanted;
@@ -50,7 +49,7 @@ final class Watched {
       int stretch,
       BloomFilter wanted,
       NavigableMap<Long, Position> earliestReads) {
-    this.scratch = scratch;
+
     this.windowActions = windowActions;
     this.wanted = wanted;
     this.earliestReads = earliestReads;
@@ -73,13 +72,13 @@ final class Watched {
   }
 
   /** The same rows with no past yet, for one replay of the history that was surveyed. */
-  Watched afresh() {
+  Watched afresh(Scratch room) {
     var fromEach = new TreeMap<>(earliestReads);
     Position earliest = Position.END;
     for (long end : earliestReads.descendingKeySet()) {
       earliest = fromEach.merge(end, earliest, Position::min);
     }
-    return new Watched(scratch, windowActions, stretch, wanted, fromEach);
+    return new Watched(room, windowActions, stretch, wanted, fromEach);
   }
 
   /** Reads one partition's history, and shows it to a visitor too. */

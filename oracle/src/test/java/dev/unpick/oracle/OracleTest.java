@@ -19,6 +19,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Context;
@@ -33,6 +34,7 @@ import dev.unpick.testkit.TestCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Each count must rise when a right repair's stores are spoilt in the way that it names. */
@@ -114,6 +116,38 @@ final class OracleTest {
 
     assertThat(oracle.check().examples()).isEmpty();
     assertThat(oracle.checkEarlier(earlier).wrongRecords()).isEqualTo(1);
+  }
+
+  @Test
+  void earlierRepairsThatAreReplayedAtOnceShareTheMemory() {
+    long first = latest(billed).repair();
+    unpick.reinstate("bot");
+    long second = latest(billed).repair();
+    long enough = 1 << 24;
+    while (!spills(Map.of(first, Position.END), enough * 3 / 4)
+        && !spills(Map.of(second, Position.END), enough * 3 / 4)) {
+      enough = enough * 3 / 4;
+    }
+
+    assertThat(spills(Map.of(first, Position.END, second, Position.END), enough)).isTrue();
+    assertThat(spills(Map.of(first, Position.END, second, Position.END), 2 * enough)).isFalse();
+  }
+
+  private boolean spills(Map<Long, Position> earlier, long memoryBytes) {
+    var opened = new AtomicBoolean();
+    Report report =
+        Oracle.of(catalog, List.of(store), unpick.repairs())
+            .within(
+                new Scratch(
+                    memoryBytes,
+                    1,
+                    _ -> {
+                      opened.set(true);
+                      return new MemoryStore();
+                    }))
+            .checkEarlier(earlier);
+    assertThat(report.examples()).isEmpty();
+    return opened.get();
   }
 
   @Test
