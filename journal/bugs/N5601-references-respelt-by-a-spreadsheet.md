@@ -14,6 +14,9 @@ Nothing new is stored, and the console and the API get the same guard. A needles
 
 **Dates.** The form of `1-Sep` for `SEP-1` depends on the locale, and may have gained a year. So a line that looks like a date is also stored under its numbers in no order, and under each two of three. Months are known by name in nine languages.
 
-**Left.** A date that has become its serial number, and [N6008](N6008-a-respelt-line-is-believed.md).
+A number of up to five digits is stored so too, as the date that it is in the systems of 1900 and 1904, and a fraction as a time of day. `SEP-1` had been refunded twice if the file said `46631`.
+That asks needlessly only in a kind that has both such numbers and references like dates.
+
+**Left.** [N6008](N6008-a-respelt-line-is-believed.md).
 
 **Test.** `StatementsTest.aReferenceThatASpreadsheetMayHaveRespeltIsAskedAbout`.

@@ -1,5 +1,13 @@
 package dev.unpick.core.outbox;
 
+import static java.util.concurrent.TimeUnit.DAYS;
+
+import java.util.stream.Stream;
+
+import java.time.LocalTime;
+
+import java.time.LocalDate;
+
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -33,6 +41,13 @@ final class Respellings {
               .formatted(
                   "\\d\\d?(?!\\d)|(?:19|20)\\d\\d|\\p{L}{3,12}(?!\\p{L})", "(?:[-/.:,] ?| ?)"));
 
+  /** A date up to the year 2173, or a time of day, as a spreadsheet stores it. */
+  private static final Pattern SERIAL = Pattern.compile("(0|[1-9]\\d{0,4})([.,]\\d{1,20})?");
+
+  /** The days whose serial number is 0, in the two systems that spreadsheets use. */
+  private static final List<LocalDate> DAYS_ZERO =
+      List.of(LocalDate.of(1899, 12, 30), LocalDate.of(1904, 1, 1));
+
   private Respellings() {}
 
   /**
@@ -55,12 +70,17 @@ final class Respellings {
   }
 
   /**
-   * What a listed reference stands for besides itself, if it looks like a date. A spreadsheet
+   * What a listed reference stands for besides itself, if it looks like a date or its serial number. A spreadsheet
    * orders the parts as its locale does, and may have added the year or the day.
    */
   static Set<String> asDate(String listed) {
-    List<Integer> parts = partsOfDate(listed);
     var dates = new HashSet<String>();
+    addNames(partsOfDate(listed), dates);
+    partsOfSerial(listed).forEach(parts -> addNames(parts, dates));
+    return dates;
+  }
+
+  private static void addNames(List<Integer> parts, Set<String> dates) {
     if (!parts.isEmpty()) {
       dates.add(nameOf(parts));
     }
@@ -69,7 +89,26 @@ final class Respellings {
       typed.remove(/* index */ added);
       dates.add(nameOf(typed));
     }
-    return dates;
+  }
+
+  /** The parts of each date or time that a number can stand for, as {@link #partsOfDate} has them. */
+  private static List<List<Integer>> partsOfSerial(String listed) {
+    if (!SERIAL.matcher(listed).matches()) {
+      return List.of();
+    }
+    double days = Double.parseDouble(listed.replace(',', '.'));
+    if (days < 1) {
+      LocalTime time = LocalTime.MIDNIGHT.plusSeconds(Math.round(days * DAYS.toSeconds(1)));
+      return List.of(sorted(time.getHour(), time.getMinute(), time.getSecond()));
+    }
+    return DAYS_ZERO.stream()
+        .map(zero -> zero.plusDays((long) days))
+        .map(day -> sorted(day.getYear() % 100, day.getMonthValue(), day.getDayOfMonth()))
+        .toList();
+  }
+
+  private static List<Integer> sorted(Integer... parts) {
+    return Stream.of(parts).sorted().toList();
   }
 
   /** Sorted, with years in two digits. Empty if it is no date. */

@@ -81,7 +81,13 @@ class StatementsTest {
     "MARCH1, 3/1/2027",
     "3-4, 04-Mar",
     "2026-11, Nov-26",
-    "2027-01-10, 1/10/27"
+    "2027-01-10, 1/10/27",
+    "SEP-1, 46631",
+    "SEP-1, 45169",
+    "2027-09-01, 46631.0",
+    "2026-11, 46327",
+    "2027-09-01 12:30, 46631.5208333333",
+    "12:30, 0.520833333"
   })
   void aReferenceThatASpreadsheetMayHaveRespeltIsAskedAbout(String real, String listed) {
     EffectId respelt = rig.delivered(effect(CHARGE, real, "3"));
