@@ -7,6 +7,7 @@
 **Cause.** The question is shown while the redo has yet to undo the lost request's call. Only its text and the runbook said to let take-backs leave first.
 
 **Fix.** Such effects are indexed by kind, reference and payload (`Repeats`). When one just like it is taken back in that partition, an open question changes, so a word that was given on the old one is refused. If `happened` has been said, it is asked again.
+The index has its own table, and the entry a field for that news. At first the corrections' table and the entry's remark served, which a hold's remark could overwrite.
 A repeated request has its first run's key, so both are in one partition.
 
 | Argued, and not built | Why not |

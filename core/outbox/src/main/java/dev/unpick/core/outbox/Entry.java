@@ -360,6 +360,7 @@ final class Entry {
     answer = receiversAnswer;
     newAsOfMicros = 0;
     words.dropPassingQuestion();
+    doubts.likeWasTakenBack(null);
   }
 
   /**

@@ -40,7 +40,7 @@ final class EntryCodec {
 
   private static final int FORMAT = 9;
 
-  /** It lacks its lender. */
+  /** It lacks its lender, and the news of {@link Repeats}. */
   private static final int EIGHTH_FORMAT = 8;
 
   /** It marks guessed keys, lists the goals of lost repairs, and lacks whether it is unheard. */
@@ -136,6 +136,7 @@ final class EntryCodec {
                 .position(it.lender().position())
                 .text(it.key())
                 .number(it.heard()));
+    out.optional(entry.doubts.likeTakenBack(), ID.writer());
   }
 
   private Entry read(Decoder in) {
@@ -233,6 +234,7 @@ final class EntryCodec {
           in.optional(
               i ->
                   new Transfers.Loan(new ActionId(i.count(), i.position()), i.text(), i.number())));
+      entry.doubts.likeWasTakenBack(in.optional(ID.reader()));
     } else if (entry.holdsAnothers() && !hasEverWanted(entry, entry.held)) {
       // It may be another key's. The token has its giver's partition and clock value.
       String[] token = EffectId.tokenOf(entry.key("", entry.heldOperation)).split("-", 3);

@@ -26,6 +26,7 @@ final class LossDoubts {
   private boolean hadOtherGoal;
   private boolean isKeyGuessed;
   private boolean leftInLoss;
+  private @Nullable EffectId likeTakenBack;
 
   /** Whether its next step may have left in a lost history. */
   boolean isUnsure() {
@@ -60,6 +61,16 @@ final class LossDoubts {
   /** What it holds has left in a lost history, where its result may have run. */
   boolean leftInLoss() {
     return leftInLoss;
+  }
+
+  /** An effect just like this one that was taken back while this one was in question. */
+  @Nullable EffectId likeTakenBack() {
+    return likeTakenBack;
+  }
+
+  /** Null ends that news. */
+  void likeWasTakenBack(@Nullable EffectId like) {
+    likeTakenBack = like;
   }
 
   /**
@@ -126,6 +137,7 @@ final class LossDoubts {
   void heard() {
     unheard = null;
     hadOtherGoal = false;
+    likeTakenBack = null;
     settleStep();
   }
 

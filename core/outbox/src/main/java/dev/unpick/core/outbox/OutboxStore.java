@@ -53,8 +53,11 @@ final class OutboxStore {
   /** Settled, but with a person's word that they are to be left. It holds no history. */
   private final EffectSets<Boolean> left;
 
-  /** By the key of a correction that they share, or by a name from {@link Repeats}. */
-  final EffectSets<String> corrections;
+  /** By the key of a correction that they share. */
+  private final EffectSets<String> corrections;
+
+  /** The effects that {@link Repeats} watches, by a hash of what they would leave standing. */
+  final EffectSets<Long> maybeRepeats;
 
   private final Register<Long> expiredBefore;
 
@@ -92,6 +95,9 @@ final class OutboxStore {
     corrections =
         new EffectSets<>(
             staging, QUEUES, Tables.OutboxQueues.CORRECTIONS, partition, Encoder::text);
+    maybeRepeats =
+        new EffectSets<>(
+            staging, QUEUES, Tables.OutboxQueues.MAYBE_REPEATS, partition, Encoder::fixed);
     expiredBefore = staging.register(QUEUES, Tables.OutboxQueues.EXPIRED_BEFORE, Codec.NUMBER, 0L);
     resumes = staging.register(QUEUES, Tables.OutboxQueues.RESUMES, Codec.NUMBERS, List.of());
   }

@@ -11,19 +11,16 @@ import dev.unpick.model.history.Run;
  * word, and makes a new question of one that is still open.
  */
 final class Repeats {
-  private static final String TAKEN_BACK = "One just like it has been taken back since, as ";
-
   /** A take-back looks at no more that are all alike. */
   private static final int MOST_ALIKE = 64;
 
   private final OutboxParts parts;
 
-  /** By what they would leave standing. */
-  private final EffectSets<String> alike;
+  private final EffectSets<Long> alike;
 
   Repeats(OutboxParts parts) {
     this.parts = parts;
-    alike = parts.store.corrections;
+    alike = parts.store.maybeRepeats;
   }
 
   void add(Entry entry) {
@@ -32,9 +29,8 @@ final class Repeats {
 
   /** What is to be said with an entry's question, since it was first asked. Mostly nothing. */
   static String news(Entry entry) {
-    return entry.held == null && entry.words.remark().startsWith(TAKEN_BACK)
-        ? entry.words.remark()
-        : "";
+    EffectId like = entry.doubts.likeTakenBack();
+    return like == null ? "" : "One just like it has been taken back since, as " + like;
   }
 
   /** An effect has taken back all that it held. */
@@ -49,19 +45,18 @@ final class Repeats {
           || !entry.listings.isEmpty()) {
         alike.remove(digest(gone), id); // It has left by itself, or a repair looks after it.
       } else if (entry.held == null && entry.stage() == Stage.PARKED) {
-        entry.words.remark(TAKEN_BACK + by);
+        entry.doubts.likeWasTakenBack(by);
         parts.store.save(entry);
       } else if (entry.held != null && entry.operation == null && !hasEndedAWord) {
         hasEndedAWord = true;
         entry.held = null;
-        entry.words.remark(TAKEN_BACK + by);
+        entry.doubts.likeWasTakenBack(by);
         parts.lostSteps.askIfSentBefore(entry, now);
       }
     }
   }
 
-  /** No correction's key has a space. */
-  private static String digest(Run.Effect effect) {
-    return "like " + Hashes.of(Hashes.of(0, Review.addresseeOf(effect)), effect.payload());
+  private static long digest(Run.Effect effect) {
+    return Hashes.of(Hashes.of(0, Review.addresseeOf(effect)), effect.payload());
   }
 }

@@ -2,15 +2,11 @@ package dev.unpick.core.outbox;
 
 import static java.util.concurrent.TimeUnit.DAYS;
 
-import java.util.stream.Stream;
-
-import java.time.LocalTime;
-
-import java.time.LocalDate;
-
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.Month;
 import java.time.format.TextStyle;
 import java.util.ArrayList;
@@ -22,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What a reference may have become in a file that has been through a spreadsheet. */
 final class Respellings {
@@ -70,8 +67,9 @@ final class Respellings {
   }
 
   /**
-   * What a listed reference stands for besides itself, if it looks like a date or its serial number. A spreadsheet
-   * orders the parts as its locale does, and may have added the year or the day.
+   * What a listed reference stands for besides itself, if it looks like a date or its serial
+   * number. A spreadsheet orders the parts as its locale does, and may have added the year or the
+   * day.
    */
   static Set<String> asDate(String listed) {
     var dates = new HashSet<String>();
@@ -91,7 +89,9 @@ final class Respellings {
     }
   }
 
-  /** The parts of each date or time that a number can stand for, as {@link #partsOfDate} has them. */
+  /**
+   * The parts of each date or time that a number can stand for, as {@link #partsOfDate} has them.
+   */
   private static List<List<Integer>> partsOfSerial(String listed) {
     if (!SERIAL.matcher(listed).matches()) {
       return List.of();
