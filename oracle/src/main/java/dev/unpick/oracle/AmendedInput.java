@@ -118,7 +118,7 @@ final class AmendedInput {
         .anyMatch(place -> !is.get(place).equals(changes.get("was").get(place)));
   }
 
-  /** Whether an amended item has gone: no item agrees with it where the change is silent. */
+  /** Whether an amended item has gone: none has only its values and those of the change. */
   private static boolean anyItemHasGone(JsonNode changes, JsonNode is) {
     JsonNode was = changes.get("was");
     for (int place = 0; place < was.size(); place++) {
@@ -133,7 +133,9 @@ final class AmendedInput {
 
   private static boolean agree(JsonNode item, JsonNode other, JsonNode change) {
     if (!item.isObject() || !other.isObject()) {
-      return !change.isMissingNode() || item.equals(other);
+      return item.equals(other)
+ || (!change.isMissingNode() && change.equals(other))
+ || (item.isArray() && other.isArray() && change.isObject());
     }
     return Stream.concat(item.properties().stream(), other.properties().stream())
         .map(Map.Entry::getKey)

@@ -14,7 +14,6 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
-import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -86,8 +85,8 @@ final class AmendedLinesTest {
 
     String repaired = Changes.apply("{\"lines\":[{\"sku\":4,\"count\":1}]}", order);
 
-    KnownBug.stillBreaks(
-        () -> assertThat(Json.treeOrText(repaired).get("lines").isArray()).isFalse());
+    assertThat(Json.treeOrText(repaired).get("lines").isArray()).isFalse();
+    assertThat(AmendedInput.of("{\"lines\":[{\"sku\":4,\"count\":1}]}", List.of(order))).isEqualTo(repaired);
   }
 
   private static Invoice invoice(long price, long count) {

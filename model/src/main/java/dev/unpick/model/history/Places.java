@@ -3,8 +3,6 @@ package dev.unpick.model.history;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -19,7 +17,7 @@ final class Places {
   /**
    * Where the item of a place is now, or {@link #NONE} if that is not certain.
    *
-   * @param change what is to be merged into it. The numbers that this names may differ
+   * @param change what is to be merged into it
    */
   static int find(ArrayNode was, int place, ArrayNode now, JsonNode change) {
     JsonNode item = was.get(place);
@@ -37,33 +35,20 @@ final class Places {
     return alike != NONE && isSameItem(item, now.get(alike), change) ? alike : NONE;
   }
 
-  /** One value of an item, beside the same value of what may be that item now. */
-  private record Member(boolean isNamed, boolean isSame, boolean isText) {}
-
   /**
-   * Whether an item is as it was, but for numbers that the change replaces anyway, with something
-   * left to know it by. Any other member may be what says which item it is.
+   * Whether each value of an item is as it was, or as the change would make it. Any value may be
+   * what says which item it is: a number that the change replaces can be an id as well as a price.
    */
-  private static boolean isSameItem(JsonNode item, JsonNode other, JsonNode change) {
-    var members = new ArrayList<Member>();
-    compare(item, other, change, members);
-    return members.stream().allMatch(Member::isSame)
-        || (members.stream().allMatch(it -> it.isSame || (it.isNamed && !it.isText))
-            && members.stream().anyMatch(it -> !it.isNamed));
-  }
-
-  private static void compare(JsonNode one, JsonNode other, JsonNode change, List<Member> members) {
+  private static boolean isSameItem(JsonNode one, JsonNode other, JsonNode change) {
     if (one.isObject() && other.isObject() && (change.isObject() || change.isMissingNode())) {
-      Stream.concat(one.properties().stream(), other.properties().stream())
+      return Stream.concat(one.properties().stream(), other.properties().stream())
           .map(Map.Entry::getKey)
-          .distinct()
-          .forEach(name -> compare(one.path(name), other.path(name), change.path(name), members));
-    } else if (one.isArray() && other.isArray() && change.isObject()) {
-      members.add(new Member(false, true, false)); // Its own items are sought in their turn.
-    } else {
-      boolean isText = Stream.of(one, other).anyMatch(it -> it.isTextual() || it.isContainerNode());
-      members.add(new Member(!change.isMissingNode(), one.equals(other), isText));
+          .allMatch(name -> isSameItem(one.path(name), other.path(name), change.path(name)));
     }
+    // The items of a list within it are sought in their turn.
+    return (one.isArray() && other.isArray() && change.isObject())
+        || other.equals(one)
+        || (!change.isMissingNode() && other.equals(change));
   }
 
   /** Whether the other list has changed elsewhere, to something more like the item of a place. */

@@ -21,19 +21,20 @@ final class ChangesTest {
     "a1 m9 t7, m9 t7, m0 t7",
     "a1 m9 t7, b2 a1 m9 t7, b2 a1 m0 t7",
     "a1 m9 t7, t7 a1 m9, t7 a1 m0",
-    "a1 m9 t7, m8 t7, m0 t7",
-    "a1 m9 t7, t6 a2 m8, t6 a2 m0",
-    "a1 m9 t7, a2 m8 t6, a2 m0 t6",
+    "a1 m9 t7, m0 t7, m0 t7",
+    "a1 m9 t7, t6 a2 m9, t6 a2 m0",
+    "a1 m9 t7, a2 m0 t6, a2 m0 t6",
     "m9 m9 t7, m9 m9 t6, m9 m0 t6",
-    "m9 m9 t7, m9 m8 t7, m9 m0 t7",
+    "m9 m9 t7, m9 m0 t7, m9 m0 t7",
   })
   void aChangeStaysWithItsItem(String seen, String offered, String right) {
     assertThat(changed(seen, offered)).isEqualTo(input(right));
   }
 
   @ParameterizedTest
-  @CsvSource({"a1 m9 t7, a1 t7", "m9 m9 t7, m9 t7", "a1 m9, m9 m9 a1", "a1 m9, a1", "m4 y9, a1 m4"})
-  void anItemThatHasGoneOrHasATwinLeavesNoList(String seen, String offered) {
+  @CsvSource({"a1 m9 t7, a1 t7", "m9 m9 t7, m9 t7", "a1 m9, m9 m9 a1", "a1 m9, a1", "m4 y9, a1 m4",
+  "a1 m9 t7, m8 t7", "a1 m9 t7, t6 a2 m8", "a1 m9 t7, a2 m8 t6", "m9 m9 t7, m9 m8 t7"})
+  void anItemThatHasGoneOrChangedOrHasATwinLeavesNoList(String seen, String offered) {
     assertThat(Json.read(changed(seen, offered), JsonNode.class).get("lines").isArray()).isFalse();
   }
 
@@ -51,7 +52,9 @@ final class ChangesTest {
           sku        | {'sku':'piano','count':1}            | {'sku':'tea','count':1}            | false
           price      | {'price':9}                          | {'price':3}                        | false
           of.price   | {'of':{'sku':'a','price':9},'n':1}   | {'of':{'sku':'b','price':3},'n':1} | false
-          price      | {'id':7,'price':9}                   | {'id':7,'price':3}                 | true
+          price      | {'id':7,'price':9}                   | {'id':7,'price':3}                 | false
+          id         | {'id':7,'price':9}                   | {'id':4,'price':9}                 | false
+          price      | {'id':7,'price':9}                   | {'id':7,'price':0}                 | true
           count      | {'sku':'tea','price':9,'count':1}    | {'sku':'tea','price':3,'count':1}  | false
           off        | {'id':7,'off':1,'unit':'EUR'}        | {'id':4,'off':1,'unit':'EUR'}      | false
           to         | {'to':'bob','sum':5,'unit':'EUR'}    | {'to':'ann','sum':5,'unit':'EUR'}  | false
@@ -86,7 +89,8 @@ final class ChangesTest {
     assertThat(under(offered, beside, first)).isEqualTo(input("a1 t5"));
     assertThat(under(offered, onTop)).isEqualTo(input("a1 t9"));
     assertThat(under(input("m9"), onTop)).isEqualTo(input("t9"));
-    assertThat(under(input("a1 m3"), first, onTop)).isEqualTo(input("a1 t5"));
+    assertThat(under(input("a1 m5"), first, onTop)).isEqualTo(input("a1 t5"));
+    assertThat(under(input("a1 m3"), first, onTop)).contains("was");
     assertThat(under(input("a1 p9"), onTop)).contains("was");
     assertThat(Changes.withoutLists(onTop)).isEqualTo(Json.write(sku));
   }
