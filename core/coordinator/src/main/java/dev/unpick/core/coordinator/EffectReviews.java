@@ -222,8 +222,18 @@ final class EffectReviews {
     return last == null
         || epoch != last.epoch()
         || !stoppable.equals(last.stoppable())
-        || (!state.isOpen && !present(state.passedOver).isEmpty())
+        || (!state.isOpen && (!present(state.passedOver).isEmpty() || mayHaveRoomNow()))
         || (mayLookAgain && stepsEnded() != state.stepsEnded);
+  }
+
+  /** A new leader may have more memory than the one that gave the search up. */
+  private boolean mayHaveRoomNow() {
+    return state.gaveUp.entrySet().stream().anyMatch(it -> tenureOf(it.getKey()) != it.getValue());
+  }
+
+  private long tenureOf(int partition) {
+    Report report = reports.of(partition);
+    return report == null ? 0 : report.version().tenure();
   }
 
   /** Steps end all the time, so there is a rest after each search. */
@@ -272,6 +282,7 @@ final class EffectReviews {
     state.isOpen = true;
     state.stepsEnded = stepsEnded();
     state.asked.clear();
+    state.gaveUp.clear();
     state.presumedEmpty.clear();
     for (int partition : reports.partitions()) {
       if (hasSources(partition)) {
@@ -424,6 +435,9 @@ final class EffectReviews {
       case Counts it when isOpen(it.link()) -> {
         if (counts.take(partition, it)) {
           storedCounts.put(partition, it);
+        }
+        if (it.isFull() && state.gaveUp.putIfAbsent(partition, tenureOf(partition)) == null) {
+          save();
         }
       }
       case Counts _ -> brief(partition, Request.NOTHING, now);

@@ -3,6 +3,7 @@ package dev.unpick.core.coordinator;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import dev.unpick.core.review.ReviewMessage.Outcome;
 import dev.unpick.core.review.ReviewScope;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -38,4 +39,7 @@ final class ReviewState {
 
   /** Those that it has presumed to be empty. It does not hold for them until they say so. */
   TreeSet<Integer> passedOver = new TreeSet<>();
+
+  /** By partition whose share of the search did not fit into its memory, its leader's tenure. */
+  TreeMap<Integer, Long> gaveUp = new TreeMap<>();
 }

@@ -20,7 +20,6 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.sdk.Service;
-import dev.unpick.testsupport.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -223,11 +222,16 @@ class EffectReviewsTest {
     step(2);
     assertThat(briefs.get(1).outcome().extent()).isEqualTo(Review.Extent.TOO_FAR);
 
+    lead(Review.Kind.DECISIONS);
+    now += 10_000_000;
+    step(2);
+    assertThat(briefs.get(1).open()).as("the same leader would give up again").isNull();
+
     report(reports, 2, now);
     now += 10_000_000;
     step(2);
 
-    KnownBug.stillBreaks(() -> assertThat(briefs.get(1).open()).isNotNull());
+    assertThat(briefs.get(1).open()).isNotNull();
   }
 
   @Test
