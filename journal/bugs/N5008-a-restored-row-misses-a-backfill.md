@@ -1,6 +1,6 @@
 # A restored row that had missed a backfill was not asked about
 
-**Found by** an outside check of the core, by a model. **Fixed, but for a backfill that is under way.**
+**Found by** an outside check of the core, by a model.
 
 **How it showed.** Ann came back without the region that all others had been given, and with no `row-incomplete` decision. That happened in two ways.
 
@@ -17,8 +17,11 @@
 | Note when a later field was last filled in | It adds to every write, and still asks about an optional one |
 | Compare with the whole table | A pass over it for each repair. One row that lacks the field would hide the backfill |
 
-**Left.** A backfill that has passed the row's key, but not yet filled all of those 16, raises no question. Nor does one that had left any of them out.
+**A backfill that is under way** had not filled all of those 16, and raised no question. So a row is also asked about if one of those, or of the four rows after it, lacked the field and has got it since the delete (`Backfills`).
+Those are the rows that a backfill by keys meets first, and next to it. The everyday use of an optional field causes a needless question only if it has just met one of those 20 rows.
 
-**Cost.** One scan of 16 rows for each job that restores such a row.
+**Left.** A backfill that has chosen the row, and none of those 20, looks like no backfill.
 
-**Tests.** `RestoredRowDecisionTest`. `soIsOneThatABackfillHasPassed_thoughThatIsNotFinished` is expected to fail.
+**Cost.** For each such row a scan of four rows. For each job a scan of 16, and a look into the index for each sampled value.
+
+**Tests.** `RestoredRowDecisionTest`. `soIsOneThatABackfillHasPassed_thoughThatIsNotFinished` was an expected failure.

@@ -134,8 +134,8 @@ final class AmendedInput {
   private static boolean agree(JsonNode item, JsonNode other, JsonNode change) {
     if (!item.isObject() || !other.isObject()) {
       return item.equals(other)
- || (!change.isMissingNode() && change.equals(other))
- || (item.isArray() && other.isArray() && change.isObject());
+          || (!change.isMissingNode() && change.equals(other))
+          || (item.isArray() && other.isArray() && change.isObject());
     }
     return Stream.concat(item.properties().stream(), other.properties().stream())
         .map(Map.Entry::getKey)

@@ -86,7 +86,8 @@ final class AmendedLinesTest {
     String repaired = Changes.apply("{\"lines\":[{\"sku\":4,\"count\":1}]}", order);
 
     assertThat(Json.treeOrText(repaired).get("lines").isArray()).isFalse();
-    assertThat(AmendedInput.of("{\"lines\":[{\"sku\":4,\"count\":1}]}", List.of(order))).isEqualTo(repaired);
+    assertThat(AmendedInput.of("{\"lines\":[{\"sku\":4,\"count\":1}]}", List.of(order)))
+        .isEqualTo(repaired);
   }
 
   private static Invoice invoice(long price, long count) {

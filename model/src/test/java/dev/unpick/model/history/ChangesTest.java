@@ -32,8 +32,17 @@ final class ChangesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a1 m9 t7, a1 t7", "m9 m9 t7, m9 t7", "a1 m9, m9 m9 a1", "a1 m9, a1", "m4 y9, a1 m4",
-  "a1 m9 t7, m8 t7", "a1 m9 t7, t6 a2 m8", "a1 m9 t7, a2 m8 t6", "m9 m9 t7, m9 m8 t7"})
+  @CsvSource({
+    "a1 m9 t7, a1 t7",
+    "m9 m9 t7, m9 t7",
+    "a1 m9, m9 m9 a1",
+    "a1 m9, a1",
+    "m4 y9, a1 m4",
+    "a1 m9 t7, m8 t7",
+    "a1 m9 t7, t6 a2 m8",
+    "a1 m9 t7, a2 m8 t6",
+    "m9 m9 t7, m9 m8 t7"
+  })
   void anItemThatHasGoneOrChangedOrHasATwinLeavesNoList(String seen, String offered) {
     assertThat(Json.read(changed(seen, offered), JsonNode.class).get("lines").isArray()).isFalse();
   }

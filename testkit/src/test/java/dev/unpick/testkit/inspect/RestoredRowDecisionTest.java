@@ -12,7 +12,6 @@ import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.TestCluster;
-import dev.unpick.testsupport.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -82,7 +81,37 @@ final class RestoredRowDecisionTest {
 
     test.revoke("bot");
 
-    KnownBug.stillBreaks(() -> assertThat(test.decisions()).hasSize(1));
+    assertThat(test.decisions()).hasSize(1);
+  }
+
+  @Test
+  void alsoIfTheBackfillHasLeftTheFirstRowsOut() {
+    for (int i = 0; i < 20; i++) {
+      test.as("ann").insert(before, "ale " + i, Map.of("name", "Ale"));
+    }
+    test.as("ann").insert(before, "water", Map.of("name", "Water"));
+    test.deploy(Service.named("shop").tables(after).build());
+    test.as("bot").delete(after, "tea");
+    test.as("ann").upsert(after, "water", Map.of("note", "Still"));
+
+    test.revoke("bot");
+
+    assertThat(test.decisions()).hasSize(1);
+  }
+
+  @Test
+  void butNotForAValueFromBeforeTheDelete_orOfANewRow() {
+    test.as("ann").insert(before, "water", Map.of("name", "Water"));
+    test.as("ann").insert(before, "wine", Map.of("name", "Wine"));
+    test.deploy(Service.named("shop").tables(after).build());
+    test.as("ann").upsert(after, "water", Map.of("note", "Still"));
+    test.as("bot").delete(after, "tea");
+    test.as("ann").upsert(after, "water", Map.of("note", "Sparkling"));
+    test.as("ann").insert(after, "jam", Map.of("name", "Jam", "note", "Sweet"));
+
+    test.revoke("bot");
+
+    assertThat(test.decisions()).isEmpty();
   }
 
   @Test

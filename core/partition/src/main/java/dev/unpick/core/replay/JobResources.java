@@ -11,9 +11,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.RevisionBlocks;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** What the keys of one job share: its view of history, its blocks, and its limits. */
 public final class JobResources {
@@ -29,9 +27,7 @@ public final class JobResources {
   final List<Finding> findings = new ArrayList<>();
   final Visits visits = new Visits();
 
-  /** By table, the fields that {@link RestoredRows} takes to have been filled in. */
-  final Map<Integer, Long> filledIn = new HashMap<>();
-
+  final Backfills backfills;
   final LearnedReads learned;
 
   // Buffers for one key at a time.
@@ -65,6 +61,7 @@ public final class JobResources {
                   return own != null ? own : revisions.recent(epoch, block);
                 }));
     history.hideEpochsAfter(setting.epoch());
+    backfills = new Backfills(store, history, setting.schema().addedFields());
   }
 
   public CommittedHistory history() {

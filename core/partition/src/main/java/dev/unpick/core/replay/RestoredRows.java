@@ -4,16 +4,12 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
-import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.AddedFields;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
-import dev.unpick.model.store.Spaces;
-import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -27,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * Judge} is shown each revision without this question.
  */
 final class RestoredRows {
-  /** A field that so many rows all have has been filled in, and is not just optional. */
-  private static final int COMPARED_ROWS = 16;
-
   private RestoredRows() {}
 
   static @Nullable Revision plain(@Nullable Revision revision) {
@@ -71,9 +64,9 @@ final class RestoredRows {
   }
 
   /**
-   * The fields that may have been filled in while a row was away. Nothing records a backfill. So a
-   * field that is older than the delete counts if the row lacks it, and the table's first rows all
-   * have it. A question that has been asked stays, since those rows change.
+   * The fields that may have been filled in while a row was away. One that is older than the delete
+   * counts if the row lacks it, and other rows show signs of a backfill. A question that has been
+   * asked stays, since those rows change.
    */
   private static long missed(RowRef row, Run run, ReplayContext replayContext) {
     AddedFields added = replayContext.setting.schema().addedFields();
@@ -90,19 +83,7 @@ final class RestoredRows {
     return lacking == 0 || replayContext.stored.standing().restoresIncompleteRow()
         ? lacking
         : lacking
-            & replayContext.view.bench.filledIn.computeIfAbsent(
-                row.table(), table -> filledIn(table, replayContext.view.bench.store));
-  }
-
-  private static long filledIn(int table, StoreReader store) {
-    byte[] from = Keys.of(new RowRef(table, ""));
-    long cells = Cells.ALL;
-    for (var row :
-        store.scan(Spaces.ROWS, from, Keys.of(new RowRef(table + 1, "")), COMPARED_ROWS)) {
-      Cells values = Codec.CELLS.decode(row.value());
-      cells &= values.exists() ? values.differences(Cells.EMPTY) : Cells.ALL;
-    }
-    return cells;
+            & replayContext.view.bench.backfills.passing(row, replayContext.action.position());
   }
 
   /** The last run under which the rows were away. */
