@@ -1,14 +1,28 @@
 # Failing seeds after the speed work
 
-**Open.** Found by runs of fresh seeds, by models.
+Found by runs of fresh seeds, by models. A change to the engine gives a seed another course, so these were traced on 8faa303a8.
 
-None is traced. A change to the engine gives a seed another course.
+| `lab simulate` | Failed | Was | Cause |
+|---|---|---|---|
+| `--restarts --seed 840093` | `ReportsAreExact` | A wrong count | The engine's: see below |
+| `--restarts --seed 840184` | `StateEqualsSerialReplay`, then `CellsSwitchWhole` | Right | The checks took an overtaker to be done before the repair that it passed |
+| `--restarts --seed 810046` | As 840184 | Not traced | It failed on 57252f8d0, and passes on 8faa303a8. Its account, the status of an action that overtook, fits 840184's cause |
+| `--outages --seed 686577010241` | `MoneyStartsFromTheLedger` | Right | The check did not know of a reversal that is on its way |
 
-| `lab simulate` | Fails | Also on |
-|---|---|---|
-| `--restarts --seed 810046` | `StateEqualsSerialReplay`: the status of an amendment that overtook | 57252f8d0 |
-| `--restarts --seed 840093` | `ReportsAreExact`: an overtaker is done with nothing published | 57252f8d0 |
-| `--restarts --seed 840184` | As 810046 | It passes there |
-| `--outages --seed 686577010241` | `MoneyStartsFromTheLedger`: a repair starts from no sum | a2cc276a8 |
+## An overtaker was done with nothing published
 
-About 1% of fresh seeds of `--outages` fail `OutagesHoldUpLittle`. In two of five, a partition that was up went in and out of the absent ones. The suspect is that an idle partition's report now waits for its node's beat.
+A partition voted for an overtaker and went down. The overtaker ended without it, and stored the counts of the vote, in which nothing is published yet.
+The partition came back, published its part and closed the epoch in one go, so no report had the last count. `repair show` said `done` with `published` 0 there, for good.
+
+**Fix.** When a straggler reports that it has closed the epoch, its share counts as published.
+**Test.** `OvertakingVoteTest.aPartitionThatGoesDownAfterItsVoteHoldsUpNoOtherRepair`, which failed without the fix.
+
+## The repair ahead ended first
+
+The manual lets other repairs go on while an overtaker waits for an absent partition. So the repair that it passed can be done first. The two share no value, so that is right.
+Both checks then judged the overtaker's revisions without its orders. They now count it as partly published, as `verify` does, and judge its keys when it is done.
+
+## Money from a reversal on its way
+
+One repair changed a posting from 1 to 3, which reverses it and posts it again. The next repair was drafted while the reversal was under way, and rightly counted from nothing.
+It was done before the ledger had the reversal, so the check knew only 1 and 3. It now accepts nothing as a start only if the ledger's very next entry for that posting leaves 0.

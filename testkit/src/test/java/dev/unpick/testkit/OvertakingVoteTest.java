@@ -63,6 +63,9 @@ class OvertakingVoteTest extends SlowRepair {
     outage.drop();
     assertThat(after(after(small)).state()).isEqualTo(RepairView.State.DONE);
     assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
+    assertThat(unpick.show(small).partitions())
+        .anyMatch(it -> it.partition() == BANK && it.tally().actionCount() > 0)
+        .allMatch(it -> it.tally().published() == it.tally().actionCount());
   }
 
   @Test

@@ -26,11 +26,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a repair counts a posting's money from another amount than history's, its ledger has held
  * that amount since the repair was ordered. Or an earlier run has asked for it, so that it may have
- * been on its way. Or an earlier repair may have moved it to or from another action.
+ * been on its way. Or the amount is nothing, and the ledger's very next entry for that posting
+ * reverses it. Or an earlier repair may have moved it to or from another action.
  */
 final class MoneyStartsFromTheLedger implements Checker {
   private record Entry(String token, long amount) {}
 
+  /** A repair has counted from nothing, which is right only if a reversal was on its way. */
+  private record Reversal(String token, int earlierEntries, String complaint) {}
+
+  private final List<Reversal> reversals = new ArrayList<>();
   private final Application application;
   private final Replicas replicas;
   private final Repairs repairs;
@@ -110,10 +115,27 @@ final class MoneyStartsFromTheLedger implements Checker {
         }
       }
     }
-    require(
-        possible.contains(amount(held)),
-        () ->
-            "Repair %d starts from %s, not %s: %s".formatted(repair.id(), held, possible, action));
+    if (!possible.contains(amount(held))) {
+      String complaint =
+          "Repair %d starts from %s, not %s: %s".formatted(repair.id(), held, possible, action);
+      require(held == null, () -> complaint);
+      reversals.add(new Reversal(effect.token(), ledger.size(), complaint));
+    }
+  }
+
+  @Override
+  public void ended() {
+    for (Reversal reversal : isOff() ? List.<Reversal>of() : reversals) {
+      long total = 0;
+      boolean hasArrived = false;
+      for (int index = 0; index < ledger.size() && !hasArrived; index++) {
+        if (ledger.get(index).token.equals(reversal.token)) {
+          total += ledger.get(index).amount;
+          hasArrived = index >= reversal.earlierEntries;
+        }
+      }
+      require(hasArrived && total == 0, reversal::complaint);
+    }
   }
 
   private Set<Long> totalsSince(RepairView repair, String token) {

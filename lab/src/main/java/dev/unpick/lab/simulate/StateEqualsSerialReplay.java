@@ -1,5 +1,7 @@
 package dev.unpick.lab.simulate;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,15 +51,19 @@ final class StateEqualsSerialReplay implements Checker {
   @Override
   public void repairDone(RepairView repair) {
     if (!repair.overtakes()) {
-      check(oracle().withCallsInFlight());
+      // An overtaker that waits for an absent partition can end later. Its keys are judged then.
+      check(oracle().withCallsInFlight().beside(publishing(RepairView::overtakes)));
       return;
     }
     if (losses.includeOrders()) {
       return; // Adopted orders belong to no one repair. The one ahead is judged when it is done.
     }
-    Set<Long> ahead = Set.of(Objects.requireNonNull(repair.turn()).ahead());
-    require(oracle().onEffect(_ -> {}).withCallsInFlight().beside(ahead).check());
+    require(oracle().onEffect(_ -> {}).withCallsInFlight().beside(publishing(_ -> true)).check());
     require(oracle().checkEarlier(Map.of(repair.id(), Position.END)));
+  }
+
+  private Set<Long> publishing(Predicate<RepairView> which) {
+    return repairs.publishing().stream().filter(which).map(RepairView::id).collect(toSet());
   }
 
   @Override

@@ -83,6 +83,20 @@ public record Tally(
     return actions.values().stream().mapToLong(Actions::total).sum();
   }
 
+  /** The same counts, once every action is history. */
+  public Tally allPublished() {
+    return new Tally(
+        actions,
+        outside,
+        messages,
+        executions,
+        actionCount(),
+        wouldSucceed,
+        relapses,
+        money,
+        counters);
+  }
+
   /** What an approval's limit counts. */
   public long outsideCount() {
     return outside.values().stream().mapToLong(kind -> kind.sent + kind.compensated).sum();

@@ -2,6 +2,7 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Overtaking;
 import dev.unpick.core.control.Report;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.api.Turn;
 import java.util.ArrayList;
@@ -295,9 +296,18 @@ final class Overtakers {
             Report report = reports.of(partition);
             return report != null && report.lastDone() >= repair.epoch();
           })) {
+        repair.shares = repair.shares.stream().map(it -> asPublished(repair, it)).toList();
         repairStore.save(repair);
       }
     }
+  }
+
+  /** A straggler closes the epoch by itself, so no report of its own has the last count. */
+  private static RepairView.Share asPublished(Repair repair, RepairView.Share share) {
+    return repair.unfinishedIn.contains(share.partition())
+        ? share
+        : new RepairView.Share(
+            share.partition(), share.epoch(), share.tally().allPublished(), share.uncounted());
   }
 
   /** What operators are told. */
