@@ -30,7 +30,7 @@ A new leader does not believe a silent peer's report of its packets, so it now b
 ## What it costs, and what it does not carry
 
 - A question from a new leader costs its peer one batch. A partition stores 15 bytes or so for each of its last 256 leaders.
-- A partition leaves at most 4 MiB or 4,096 packets in a turn, and the depot holds 16 MiB. A longer backlog takes more turns, and so does a new leader of the coordinator.
+- A partition leaves at most 4 MiB or 4,096 packets in a turn, and the depot holds 16 MiB. A longer backlog takes more turns. A parcel that waits for long [is stored](bugs/parcels-die-with-the-coordinator.md).
 - Two partitions must meet once after either has lost something that the other had heard.
 - A look-up is not relayed, since its answer must be fresh. Nor is an `into` posting, which is a request. Those wait until both are up, with or without a repair.
 - The outbox's link and reviews' leads were left out at first, and [are carried now](stored-reviews.md#the-relay).

@@ -13,7 +13,6 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -151,7 +150,6 @@ final class RefundsAmidRestartsTest {
     assertThat(paid(east)).isEqualTo(200);
   }
 
-  /** The coordinator has its parcels only in memory. */
   @Test
   void evenIfNoCoordinatorLastsFromOneTurnToTheNext() {
     List<Group> both = overchargeInEachPartition();
@@ -159,7 +157,7 @@ final class RefundsAmidRestartsTest {
     revokeInTurns(
         both.getFirst(), both.getLast(), TURN, TURNS, _ -> cluster.coordinator().restart());
 
-    KnownBug.stillBreaks(() -> assertThat(paid(east)).isEqualTo(200));
+    assertThat(paid(east)).isEqualTo(200);
     both.forEach(Group::start);
     cluster.timeline().runFor(TURN);
     assertThat(paid(east)).isEqualTo(200);

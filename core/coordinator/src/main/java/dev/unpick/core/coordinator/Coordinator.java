@@ -57,7 +57,7 @@ public final class Coordinator implements Machine {
   private final Catalog catalog;
   private final Staging staging;
   private final Outputs post = new Outputs(Catalog.COORDINATOR);
-  private final RelayStore relayStore = new RelayStore(post);
+  private final RelayStore relayStore;
   private final RepairStore repairStore;
   private final SecondApproval second;
   private final Endorsements endorsements;
@@ -105,6 +105,7 @@ public final class Coordinator implements Machine {
     this.catalog = catalog;
     int caches = 1 + catalog.partitionCount() / PARTITIONS_PER_CACHE;
     staging = new Staging(store, term, Math.multiplyExact(caches, settings.cacheEntries()));
+    relayStore = new RelayStore(staging, post);
     repairStore = new RepairStore(staging);
     topology =
         new TopologyStore(staging, Safeguards.of(settings.approvals(), settings.retention()));
