@@ -26,3 +26,7 @@ Both checks then judged the overtaker's revisions without its orders. They now c
 
 One repair changed a posting from 1 to 3, which reverses it and posts it again. The next repair was drafted while the reversal was under way, and rightly counted from nothing.
 It was done before the ledger had the reversal, so the check knew only 1 and 3. It now accepts nothing as a start only if the ledger's very next entry for that posting leaves 0.
+
+## Outages
+
+Of 600 fresh seeds of `--outages` from 9100000, one failed `OutagesHoldUpLittle`: [a returned partition was left out of every round](returned-partition-left-out-of-every-round.md).

@@ -2,6 +2,7 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Outage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
@@ -96,12 +97,23 @@ final class Trace {
     note(
         "epoch " + drive.epoch(),
         (drive.applying() ? "applying, " + seal : "drafting")
-            + (drive.wideFence() ? ", wide fences" : "")
-            + (drive.outage() == null ? "" : ", in an outage"));
+            + (drive.wideFence() ? ", wide fences" : ""));
+    Outage round = drive.outage();
+    if (round != null) {
+      note(
+          "round %x of epoch %d".formatted(round.round(), drive.epoch()),
+          "without "
+              + round.absent()
+              + (round.sealed() ? ", sealed" : "")
+              + (round.clearance() == null ? "" : ", cleared"));
+    }
   }
 
   private void reported(int partition, Report report) {
     for (Report.Progress draft : report.drafts()) {
+      if (report.survey() != null && draft.applying()) {
+        note("the round in " + partition, Enums.word(draft.stage()));
+      }
       Position mark = draft.lowMark();
       if (!draft.isIdle() && !mark.equals(Position.START)) {
         lowMarks.put(

@@ -66,9 +66,16 @@ final class GuardWidening {
         || Math.abs(now - endedAt) >= Math.max(LEAST_REST_MICROS, Math.abs(endedAt - begunAt));
   }
 
+  /** In a round its survey counts, since what waits for an absent partition is no backlog. */
   private boolean isBehind(int partition) {
+    Report report = reports.of(partition);
     Report.Progress progress = reports.of(partition, epoch);
-    return progress == null || progress.lowMark().clock() < reports.furthestClock() - BEHIND_MICROS;
+    if (report == null || progress == null) {
+      return true;
+    }
+    Outage.Survey survey = report.survey();
+    long drafted = (survey == null ? progress.lowMark() : survey.lowMark()).clock();
+    return drafted < reports.furthestClock() - BEHIND_MICROS;
   }
 
   private boolean wantsSeal(int partition) {
