@@ -81,7 +81,6 @@ At 2,000 partitions on 24 machines, one run each, with other changes between the
 
 ## What is left
 
-- A review that has a partial outcome gives way to a later epoch while the absent are still away. So with outages of over 30 s in turn, *and* repairs that end within each, the services that those reach get no whole outcome.
 - Netting waits for each partition of its service that has changed effects, however long that is away.
 
 ## The checks

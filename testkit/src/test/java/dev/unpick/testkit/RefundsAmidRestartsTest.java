@@ -3,6 +3,9 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.store.Spaces;
@@ -129,15 +132,17 @@ final class RefundsAmidRestartsTest {
   private List<Group> overchargeInEachPartition() {
     List<Group> both = List.of(cluster.group(1), cluster.group(2));
     for (Group partition : both) {
-      overcharge(
-          east,
-          IntStream.range(0, 100)
-              .mapToObj(it -> "item " + it)
-              .filter(it -> cluster.partitionOf("east", it).equals(partition))
-              .findFirst()
-              .orElseThrow());
+      overcharge(east, keyIn(partition));
     }
     return both;
+  }
+
+  private String keyIn(Group partition) {
+    return IntStream.range(0, 100)
+        .mapToObj(it -> "item " + it)
+        .filter(it -> cluster.partitionOf("east", it).equals(partition))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** N4002. */
@@ -183,13 +188,7 @@ final class RefundsAmidRestartsTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 40})
   void norNeedTwoServicesThatADecisionLeadsThrough(int seconds) {
-    overcharge(west, "tea");
-    putANoteInDoubt(west);
-    overcharge(east, "tea");
-    unpick.as("ann").insert(east.items, "tea/notes", Map.of());
-    unpick.as("ann").call(east.copy, new At("tea"));
-    unpick.as("ann").call(west.copy, new At("tea"));
-    unpick.as("till").call(east.sellWithNotes, new At("tea"));
+    leadADecisionThroughBoth(2);
 
     revokeInTurns(
         cluster.partitionOf("east", "tea"),
@@ -204,6 +203,39 @@ final class RefundsAmidRestartsTest {
 
     assertThat(paid(west)).isEqualTo(100);
     assertThat(paid(east)).as("only the sale that rests on the note waits").isEqualTo(100 + 902);
+  }
+
+  @Test
+  void evenIfTheirTurnsAreOutages_andARepairEndsInEach() {
+    leadADecisionThroughBoth(4);
+    Group sales = cluster.partitionOf("east", "tea");
+    String key = keyIn(cluster.group(3 - sales.number()));
+    unpick.as("ann").insert(east.items, key, Map.of());
+    List<ActionId> edits =
+        IntStream.range(0, 2 * TURNS)
+            .mapToObj(it -> unpick.as("ann").set(east.price, key, (long) it).action())
+            .toList();
+
+    revokeInTurns(
+        sales,
+        cluster.partitionOf("west", "tea"),
+        Duration.ofSeconds(40),
+        edits.size(),
+        turn -> unpick.order(new Control.Decide(unpick.author(), null, List.of(Ruling.Verdict.cancel(edits.get(turn))))));
+
+    assertThat(paid(west)).isEqualTo(100);
+    assertThat(paid(east)).isEqualTo(100 + 904);
+  }
+
+  private void leadADecisionThroughBoth(int hops) {
+    overcharge(west, "tea");
+    putANoteInDoubt(west);
+    overcharge(east, "tea");
+    unpick.as("ann").insert(east.items, "tea/notes", Map.of());
+    for (int hop = 1; hop <= hops; hop++) {
+      unpick.as("ann").call((hop % 2 == 1 ? east : west).copy, new At("tea"));
+    }
+    unpick.as("till").call(east.sellWithNotes, new At("tea"));
   }
 
   /** A leader dies every tenth of a second, with batches in flight, and messages get lost. */

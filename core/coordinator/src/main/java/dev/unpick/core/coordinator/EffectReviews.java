@@ -138,6 +138,7 @@ final class EffectReviews {
   void run(long epoch, Map<Long, Long> stoppable, boolean resultsAreIn, long now) {
     forgetAfterALoss();
     hearFromPresumed();
+    hearFromAwaited(now);
     List<Integer> wanting = wanting(epoch);
     boolean mayStart = !state.isOpen || awaitsOnlyTheAbsent(now);
     if (!wanting.isEmpty()
@@ -188,6 +189,14 @@ final class EffectReviews {
         state.passedOver.remove(partition);
         save();
       }
+    }
+  }
+
+  private void hearFromAwaited(long now) {
+    for (int partition : present(state.awaitedSince.keySet())) {
+      long since = Objects.requireNonNull(state.awaitedSince.remove(partition));
+      state.longestAbsence = Math.max(state.longestAbsence, Math.abs(now - since));
+      save();
     }
   }
 
@@ -329,6 +338,8 @@ final class EffectReviews {
   private void close(Review.Extent extent, long now) {
     conclude(extent, Set.of());
     state.isOpen = false;
+    state.awaitedSince.clear();
+    state.longestAbsence = 0;
     endedAt = now;
     var joined = new TreeSet<>(state.asked);
     joined.addAll(counts.counted());
@@ -353,6 +364,12 @@ final class EffectReviews {
       return false;
     }
     Set<Integer> unfinished = counts.unfinished(it -> isAbsent(it, now));
+    for (int partition : unfinished) {
+      if (isAbsent(partition, now) && !state.awaitedSince.containsKey(partition)) {
+        state.awaitedSince.put(partition, silentSince.get(partition));
+        save();
+      }
+    }
     // A step's search also climbs to callers, which no survey follows.
     boolean isSurveyed = kind == Review.Kind.DECISIONS;
     List<Integer> unasked = isSurveyed ? present(survey.unanswered()) : List.of();
@@ -376,11 +393,17 @@ final class EffectReviews {
     return !unasked.isEmpty();
   }
 
-  /** A later review may do without the absent altogether, and holds nobody for longer. */
+  /**
+   * A later review may do without the absent altogether, and holds nobody for longer. But while
+   * partitions take turns to be away, each review would give way before it had got through them. So
+   * it outwaits absences of up to twice the length of those that have ended.
+   */
   private boolean awaitsOnlyTheAbsent(long now) {
     return state.outcome != null
         && isOpen(state.outcome.scope().link())
-        && counts.isOverWithout(it -> isAbsent(it, now));
+        && !counts.isOver()
+        && counts.isOverWithout(
+            it -> isAbsent(it, now) && silence(it, now) >= 2 * state.longestAbsence);
   }
 
   private @Nullable Outcome outcomeFor(int partition) {

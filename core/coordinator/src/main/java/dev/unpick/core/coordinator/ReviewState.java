@@ -42,4 +42,10 @@ final class ReviewState {
 
   /** By partition whose share of the search did not fit into its memory, its leader's tenure. */
   TreeMap<Integer, Long> gaveUp = new TreeMap<>();
+
+  /** By absent partition that a search has waited for, since when it has been silent. */
+  TreeMap<Integer, Long> awaitedSince = new TreeMap<>();
+
+  /** The longest such absence that has ended since a search last did. */
+  long longestAbsence;
 }
