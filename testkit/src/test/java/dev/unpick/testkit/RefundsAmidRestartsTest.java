@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.api.Control;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
@@ -221,7 +221,10 @@ final class RefundsAmidRestartsTest {
         cluster.partitionOf("west", "tea"),
         Duration.ofSeconds(40),
         edits.size(),
-        turn -> unpick.order(new Control.Decide(unpick.author(), null, List.of(Ruling.Verdict.cancel(edits.get(turn))))));
+        turn ->
+            unpick.order(
+                new Control.Decide(
+                    unpick.author(), null, List.of(Ruling.Verdict.cancel(edits.get(turn))))));
 
     assertThat(paid(west)).isEqualTo(100);
     assertThat(paid(east)).isEqualTo(100 + 904);

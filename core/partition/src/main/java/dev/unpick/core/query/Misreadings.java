@@ -2,10 +2,14 @@ package dev.unpick.core.query;
 
 import dev.unpick.core.decision.CitedAnswers;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Trigger;
 import dev.unpick.model.view.Change;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,6 +46,35 @@ final class Misreadings {
     flippedGuards(saw, right, changes);
     phantoms(saw, right, changes);
     return changes.stream().limit(Comparison.MOST_ENTRIES).toList();
+  }
+
+  /** Of each row that two runs both read and found different, the first such cell. */
+  List<Trigger.Read> rowByRow(Reads saw, Reads right, Position position) {
+    var found = new ArrayList<Trigger.Read>();
+    var others = new HashMap<Trigger.Read, Reads.Remote>();
+    seenIn(right, position).forEach(other -> others.put(cellOf(other, 0), other));
+    for (Reads.Remote one : seenIn(saw, position)) {
+      Reads.Remote other = others.get(cellOf(one, 0));
+      long wrong =
+          other == null ? 0 : one.values().differences(other.values()) & one.mask() & other.mask();
+      if (wrong != 0) {
+        found.add(cellOf(one, Cells.first(wrong)));
+      }
+    }
+    return found;
+  }
+
+  /** A run's own rows and its look-ups, in one form. */
+  private List<Reads.Remote> seenIn(Reads reads, Position position) {
+    var seen = new ArrayList<>(reads.uncited().remotes());
+    for (Reads.Local it : reads.rows()) {
+      seen.add(new Reads.Remote(partition, it.row(), position, it.mask(), it.values(), false));
+    }
+    return seen;
+  }
+
+  private static Trigger.Read cellOf(Reads.Remote read, int cell) {
+    return new Trigger.Read(read.partition(), read.row(), cell, read.point());
   }
 
   /** A guard records no value, only on which side of its floor the counter was. */

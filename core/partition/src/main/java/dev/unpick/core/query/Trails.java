@@ -6,6 +6,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.attach.Attached;
+import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows each revision's trigger back towards a ruling, for as long as the path stays here. */
@@ -57,7 +60,7 @@ final class Trails {
         return new Query.Trail(steps, repair.id(), null, false, lost, null);
       }
       long by = touch.revision().repair();
-      clue = step(touch, pathTo(clue, touch));
+      clue = step(touch, clue);
       if (clue == null) {
         return new Query.Trail(steps, by, null, true, false, answered(touch));
       }
@@ -117,20 +120,26 @@ final class Trails {
   }
 
   /** Adds an action to the path, and returns what led to it, or null for a ruling. */
-  private Query.@Nullable Clue step(Touch touch, @Nullable RowPath path) {
+  private Query.@Nullable Clue step(Touch touch, Query.Clue clue) {
+    RowPath path = pathTo(clue, touch);
     AffectedAction shown =
         new Comparison(evidence, path != null && path.isPartial() ? path : null)
             .affected(touch, true);
     evidence.budget.spend(UNITS_PER_STEP);
     if (touch.revision().trigger() instanceof Trigger.Read read) {
-      Query.Place cause = path == null ? null : path.cause();
+      if (path == null) {
+        List<Trigger.Read> all = wrongReads(touch);
+        return read(touch, shown, likeliest(read, all, keyOf(clue, touch)), all.size());
+      }
+      Query.Place cause = path.cause();
       return read(
           touch,
           shown,
           cause == null
               ? read
               : new Trigger.Read(
-                  partition, cause.row(), Cells.first(cause.mask()), touch.position()));
+                  partition, cause.row(), Cells.first(cause.mask()), touch.position()),
+          1);
     }
     if (touch.index() == 0 && touch.action().run().isLeftToReplay()) {
       add(shown, "It ran only in the repair, since it could have spoilt a repaired value.", null);
@@ -151,7 +160,45 @@ final class Trails {
     return null;
   }
 
-  private Query.Clue read(Touch touch, AffectedAction shown, Trigger.Read read) {
+  /** None if either run is kept for a doubt, since that may have the reads of another time. */
+  private List<Trigger.Read> wrongReads(Touch touch) {
+    boolean isKept =
+        touch
+            .revised()
+            .revisions()
+            .subList(Math.max(0, touch.index() - 1), touch.index() + 1)
+            .stream()
+            .anyMatch(it -> it.doubt() != null);
+    return isKept
+        ? List.of()
+        : new Misreadings(evidence)
+            .rowByRow(touch.before().reads(), touch.after().reads(), touch.position());
+  }
+
+  /** The key of the row or the call through which the path has come to an action, if any. */
+  private static String keyOf(Query.Clue clue, Touch touch) {
+    return clue.row() != null
+        ? clue.row().key()
+        : Stream.concat(touch.after().calls().stream(), touch.before().calls().stream())
+            .filter(call -> call.name().equals(clue.call()))
+            .map(Call::key)
+            .findFirst()
+            .orElse("");
+  }
+
+  /**
+   * No record says which of a handler's reads went into which of its writes. So the path goes to
+   * the row whose key has most parts in common with the written one, and otherwise to the first.
+   */
+  private static Trigger.Read likeliest(Trigger.Read first, List<Trigger.Read> all, String key) {
+    List<String> parts = List.of(key.split("/", -1));
+    Comparator<Trigger.Read> likeness =
+        Comparator.comparingLong(
+            it -> Stream.of(it.row().key().split("/", -1)).filter(parts::contains).count());
+    return all.stream().reduce(first, BinaryOperator.maxBy(likeness));
+  }
+
+  private Query.Clue read(Touch touch, AffectedAction shown, Trigger.Read read, int wrongRows) {
     if (read.row().table() == RowRef.ANSWERS) {
       add(shown, "Its author relied on a handler's answer that is now different.", null);
       return Query.Clue.action(read.partition(), Position.parse(read.row().key()));
@@ -169,9 +216,11 @@ final class Trails {
         "%s %s%s".formatted(cell.table(), cell.key(), read.cell() == 0 ? "" : " " + cell.field());
     add(
         shown,
-        seen != null
-            ? "It read a value that was wrong."
-            : "It depended on " + name + ", which was wrong.",
+        seen == null
+            ? "It depended on " + name + ", which was wrong."
+            : wrongRows > 1
+                ? "It read wrong values of %d rows. This is one of them.".formatted(wrongRows)
+                : "It read a value that was wrong.",
         seen);
     return new Query.Clue(read.partition(), read.point(), read.row(), Cells.bit(read.cell()));
   }
@@ -180,7 +229,11 @@ final class Trails {
   private static Reads ofRow(Run run, Trigger.Read read) {
     Reads all = run.reads();
     List<Reads.Local> rows = all.rows().stream().filter(it -> it.row().equals(read.row())).toList();
-    return new Reads(rows, all.guards(), all.scans(), all.remotes());
+    return new Reads(
+        rows,
+        all.guards(),
+        all.scans(),
+        all.remotes().stream().filter(it -> it.row().equals(read.row())).toList());
   }
 
   private void add(AffectedAction shown, String because, @Nullable Change read) {
