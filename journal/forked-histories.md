@@ -59,7 +59,7 @@ something that the other lacks: it has applied such an entry, has a reign of its
 |---|---|
 | Stop for any entry that the other side lacks | Rejected. A gone leader nearly always has one, so one machine that is switched on a week later would stop the cluster |
 | Stop only for entries that are known to have committed | Taken. A lone node with an unproven end still stops alone. To choose it drops what the others took since, after that is written out |
-| Stop inside Raft, at the first message | Not built. Only a survey has both sides' reigns and members. So the serving side goes on for a second or two |
+| Stop inside Raft, at the first message | Not built at first, since we thought that only a survey has both sides' reigns and members. The serving side went on for a second or two. [It is built now](bugs/K215-forked-group-serves-on.md) |
 
 A choice first tells the losers that they have lost, or they would halt the winners again as those resume. An order to halt names the lineage that was surveyed, so a late one does nothing. Nor does one from a removed node, which no survey would show to the operator.
 

@@ -92,6 +92,11 @@ public interface ReplicatedLog extends AutoCloseable {
   CompletableFuture<?> halt();
 
   /**
+   * Halts, and no longer stops the other side of its {@link Fork}, which an operator has chosen.
+   */
+  CompletableFuture<?> lose();
+
+  /**
    * Goes on from the log that the order names. Whatever that lacks is lost. Each survivor has to be
    * told. It fails if this replica has moved on since it was asked how it stands.
    */

@@ -13,6 +13,11 @@ public interface Whereabouts {
   /** Every other node that may hold it. */
   List<String> others();
 
+  /** Whether a node belongs to the cluster. One that was removed cannot stop the group. */
+  default boolean counts(String node) {
+    return placed().contains(node) || others().contains(node);
+  }
+
   /** Whether this node knows that the group has run somewhere. It is then not founded again. */
   boolean hasRun();
 

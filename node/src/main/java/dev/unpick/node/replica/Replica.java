@@ -169,6 +169,11 @@ final class Replica implements LocalReplica, Whereabouts {
   }
 
   @Override
+  public boolean counts(String node) {
+    return locator.get().nodes().contains(node);
+  }
+
+  @Override
   public boolean hasRun() {
     return locator.get().foundings().hasRun(group);
   }
@@ -235,7 +240,7 @@ final class Replica implements LocalReplica, Whereabouts {
   /** An operator has chosen against its history, so it no longer stops the other. */
   CompletableFuture<?> lose() {
     hasLost = true;
-    return runningOrThrow().log().halt();
+    return runningOrThrow().log().lose();
   }
 
   /** Keeps its folder under another name, and starts again empty. */

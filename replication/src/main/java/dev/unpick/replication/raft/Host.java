@@ -1,6 +1,7 @@
 package dev.unpick.replication.raft;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,9 @@ interface Host {
    * At each multiple of this index, the entries far behind are forgotten even without a snapshot.
    */
   int logWindow();
+
+  /** Calls {@link RaftGroup#contestedBy} of each replica in the process. */
+  default void contestedBy(List<String> rivals) {}
 
   /** A few entries have taken this long to reach the disk. */
   default void wrote(long nanos) {}

@@ -82,8 +82,12 @@ sealed interface Message {
       boolean confirmedLeader,
       Map<String, Long> serials,
       List<CommittedTerm> reigns,
-      Doubts doubts)
+      Doubts doubts,
+      boolean hasLost)
       implements Message {}
+
+  /** From a leader that has met these rivals, and halts. Its members must elect no other. */
+  record Contested(List<String> rivals) implements Message {}
 
   /**
    * Asks a fellow follower of this leader for a snapshot that reaches an index. The answer is a

@@ -34,6 +34,9 @@ record PeerRequests(
   void handle(String peer, Message message, Promises.Owed<Message> response) throws IOException {
     long lineage = message instanceof Message.InLineage sealed ? sealed.lineage() : 0;
     Message request = message.unsealed();
+    if (lineage < gate.lineage()) {
+      prover.metEarlierLineage(peer);
+    }
     if (!admits(peer, lineage, request, response)) {
       return;
     }
@@ -49,6 +52,10 @@ record PeerRequests(
           lock.then(() -> changeMembers(wanted, response));
       case Message.TakeOver order -> {
         elections.takeOver(order);
+        whenDurable(response, new Message.Done());
+      }
+      case Message.Contested(List<String> rivals) -> {
+        prover.haltFor(rivals);
         whenDurable(response, new Message.Done());
       }
       case Message.CheckSnapshot() -> {
@@ -114,10 +121,13 @@ record PeerRequests(
     Map<String, Long> known = serials.all();
     List<CommittedTerm> reigns = pedigree.all();
     LogStatus now = status.get();
+    boolean hasLost = prover.hasLost();
     var confirmed = new CompletableFuture<Boolean>();
     var _ =
         confirmed.thenAccept(
-            yes -> response.complete(new Message.Status(now, yes, known, reigns, gate.doubts())));
+            yes ->
+                response.complete(
+                    new Message.Status(now, yes, known, reigns, gate.doubts(), hasLost)));
     if (ask.confirm()) {
       leading.confirm(now.term(), true, confirmed);
     } else {

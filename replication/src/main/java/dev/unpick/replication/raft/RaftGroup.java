@@ -127,7 +127,8 @@ final class RaftGroup implements ReplicatedLog {
             serials,
             pedigree,
             applier,
-            this::describe);
+            this::describe,
+            host::contestedBy);
     resuming =
         new Resuming(
             name,
@@ -208,6 +209,11 @@ final class RaftGroup implements ReplicatedLog {
 
   void peerLost(String peer) {
     lock.step(() -> elections.peerLost(peer));
+  }
+
+  /** These nodes contest another group, so this one halts if they show another history of it. */
+  void contestedBy(List<String> rivals) {
+    lock.step(() -> prover.contestedBy(rivals));
   }
 
   /** Responds once, on any thread. */
@@ -360,12 +366,21 @@ final class RaftGroup implements ReplicatedLog {
 
   @Override
   public CompletableFuture<?> halt() {
+    return halt(prover::halt);
+  }
+
+  @Override
+  public CompletableFuture<?> lose() {
+    return halt(prover::lose);
+  }
+
+  private CompletableFuture<?> halt(GroupLock.Step how) {
     CompletableFuture<Boolean> saved =
         promises.make(it -> it.completeExceptionally(new IOException(STOPPED)));
     lock.step(
         () -> {
           snapshotter.cancelFetch();
-          prover.halt();
+          how.run();
           writes.whenDurable(() -> lock.then(() -> saved.complete(true)));
         });
     return saved;

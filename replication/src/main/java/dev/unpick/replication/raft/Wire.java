@@ -17,6 +17,7 @@ import dev.unpick.replication.raft.Message.Bundle;
 import dev.unpick.replication.raft.Message.ChangeMembers;
 import dev.unpick.replication.raft.Message.CheckSnapshot;
 import dev.unpick.replication.raft.Message.Chunk;
+import dev.unpick.replication.raft.Message.Contested;
 import dev.unpick.replication.raft.Message.Done;
 import dev.unpick.replication.raft.Message.HasSnapshot;
 import dev.unpick.replication.raft.Message.Heartbeat;
@@ -106,11 +107,13 @@ final class Wire {
               boolean confirmed,
               Map<String, Long> serials,
               List<CommittedTerm> reigns,
-              Doubts doubts) -> {
+              Doubts doubts,
+              boolean hasLost) -> {
         serials(flag(status(out.put((byte) 6), status), confirmed), serials);
         CommittedTerm.write(out, reigns);
-        doubts(out, doubts);
+        flag(doubts(out, doubts), hasLost);
       }
+      case Contested(List<String> rivals) -> names(out.put((byte) 22), rivals);
       case ReadFile(long snapshot, String name, long offset) ->
           text(out.put((byte) 7).putLong(snapshot), name).putLong(offset);
       case AskSnapshot(long term, String leader, long index) ->
@@ -144,7 +147,9 @@ final class Wire {
       case 3 -> new Vote(in.getLong(), flag(in), doubts(in));
       case 4 -> new TakeOver(in.getLong(), position(in));
       case 5 -> new AskStatus(flag(in), in.getLong());
-      case 6 -> new Status(status(in), flag(in), serials(in), CommittedTerm.read(in), doubts(in));
+      case 6 ->
+          new Status(
+              status(in), flag(in), serials(in), CommittedTerm.read(in), doubts(in), flag(in));
       case 7 -> new ReadFile(in.getLong(), text(in), in.getLong());
       case 8 -> new Chunk(bytes(in, in.getInt()));
       case 9 -> new CheckSnapshot();
@@ -160,6 +165,7 @@ final class Wire {
       case 19 -> new HasSnapshot(in.getLong());
       case 20 -> new Abstain(in.getLong(), in.getLong(), position(in));
       case 21 -> new MovedOn();
+      case 22 -> new Contested(names(in));
       default -> throw new IllegalArgumentException("No message has the tag " + tag);
     };
   }
@@ -182,10 +188,17 @@ final class Wire {
           bundle.messages().stream().mapToInt(each -> mostBytes(each.group, each.message)).sum();
       case Chunk chunk -> chunk.bytes().length;
 
-      case Status(LogStatus status, _, Map<String, Long> serials, List<CommittedTerm> reigns, _) ->
+      case Status(
+              LogStatus status,
+              _,
+              Map<String, Long> serials,
+              List<CommittedTerm> reigns,
+              _,
+              _) ->
           TEXT_BYTES * (3 + status.members().size() + status.waitingFor().size())
               + SERIAL_BYTES * serials.size()
               + CommittedTerm.encodedBytes(reigns);
+      case Contested contested -> TEXT_BYTES * contested.rivals().size();
       case ChangeMembers change -> TEXT_BYTES * change.wanted().size();
       case AskSnapshot _, ReadFile _, Refusal _ -> TEXT_BYTES;
       default -> 0;

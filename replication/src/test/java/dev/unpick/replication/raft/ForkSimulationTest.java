@@ -109,6 +109,54 @@ class ForkSimulationTest extends SimulatedGroup {
     }
   }
 
+  /** K215. A round trip takes a few milliseconds here. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void theRulingSideSavesNothingOnceItHasMetARivalWithWritesOfItsOwn(long seed) throws IOException {
+    found(seed);
+    cluster.forked = true;
+    names("ab").forEach(cluster::kill);
+    resumeFromC();
+    for (String one : names("ab")) {
+      for (String other : names("cde")) {
+        network.cut.addAll(List.of(List.of(one, other), List.of(other, one)));
+      }
+    }
+    workOn(seed % 2 == 0 ? "c" : "cde");
+    start("ab", "abc");
+    work("ab");
+
+    network.cut.clear();
+    cluster.runUntil("they meet", () -> leadersAmong("ab").isEmpty());
+    network.runFor(200);
+
+    for (int tenths = 0; tenths < 50; tenths++) {
+      assertThat(cluster.leaders()).isEmpty();
+      network.runFor(100);
+    }
+    assertThat(cluster.fork().isContested()).isTrue();
+  }
+
+  /** The choice is one for all groups, so it could drop what this one saves too. */
+  @Test
+  void norOnceThatRivalContestsAnotherGroup() throws IOException {
+    found(1);
+    network.runFor(1000);
+    cluster.forked = true;
+    names("ab").forEach(cluster::kill);
+    resumeFromC();
+    work("c");
+    start("a", "abc");
+    work("c");
+
+    leader().log.contestedBy(names("f"));
+    work("c");
+    leader().log.contestedBy(names("a"));
+    network.runFor(200);
+
+    assertThat(cluster.leaders()).isEmpty();
+  }
+
   @Test
   void historiesDifferHoweverManyLeadersOneHasHadSince() throws IOException {
     found(1);
@@ -168,7 +216,8 @@ class ForkSimulationTest extends SimulatedGroup {
     }
     Fork fork = cluster.fork();
     List<String> losers = fork.losersTo(winner);
-    if (!fork.outranksLosers(winner)) {
+    cluster.tell(losers, RaftGroup::lose);
+    if (!cluster.fork().outranksLosers(winner)) {
       cluster.tell(fork.holders(), RaftGroup::halt);
       fork = cluster.fork();
       Resumption order = fork.resumptionWithout(losers, 0, network.now());

@@ -55,6 +55,7 @@ class ResumeSimulationTest extends SimulatedGroup {
     }
     write(2);
     assertThat(leader().state).startsWith(before.toArray(String[]::new));
+    cluster.removed.addAll(gone);
 
     for (String name : gone) {
       cluster.start(name, placed);
@@ -198,6 +199,7 @@ class ResumeSimulationTest extends SimulatedGroup {
     cluster.tell(first, log -> log.resume(order));
     Resumption again = cluster.fork().census().resumption(network.now());
     assertThat(again.survivors()).isEqualTo(first);
+    cluster.removed.addAll(order.survivors().subList(1, 4));
     cluster.tell(first, log -> log.resume(again));
     order.survivors().forEach(other -> network.cut.add(List.of(other, first.getFirst())));
     order.survivors().forEach(other -> network.cut.add(List.of(first.getFirst(), other)));
@@ -345,6 +347,7 @@ class ResumeSimulationTest extends SimulatedGroup {
     cluster.resume(1);
     write(2);
 
+    cluster.removed.addAll(names("ab"));
     start("ab", "abc");
     for (int millis = 0; millis < 3000; millis++) {
       network.runFor(1);
@@ -383,6 +386,7 @@ class ResumeSimulationTest extends SimulatedGroup {
       cluster.cutPower("b");
       start("ab", "abc");
     }
+    cluster.removed.add("c");
     start("c", "abc");
     network.runFor(5000);
     write(2);
@@ -487,6 +491,7 @@ class ResumeSimulationTest extends SimulatedGroup {
     start("a", "ade");
     network.runFor(1000);
 
+    cluster.removed.addAll(names("de"));
     start("de", "ade");
     network.runFor(5000);
 

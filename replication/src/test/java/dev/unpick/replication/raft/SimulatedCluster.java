@@ -24,8 +24,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -45,6 +47,9 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** As in a cluster file. One that has never started answers that it has no replica. */
   final List<String> nodes = new ArrayList<>();
+
+  /** A removed node's history stops no other, so the group serves on beside it. */
+  final Set<String> removed = new HashSet<>();
 
   final List<String> violations = new ArrayList<>();
 
@@ -91,7 +96,7 @@ final class SimulatedCluster implements AutoCloseable {
     start(
         machine,
         name,
-        new Whereabouts.Fixed(firstMembers, others, network.knowThatItHasRun.contains(name)));
+        new Known(firstMembers, others, network.knowThatItHasRun.contains(name), removed));
   }
 
   void start(String machine, String name, Whereabouts where) throws IOException {
@@ -191,6 +196,15 @@ final class SimulatedCluster implements AutoCloseable {
 
   private Path marks(String name) {
     return root.resolve("marks-" + name);
+  }
+
+  private record Known(
+      List<String> placed, List<String> others, boolean hasRun, Set<String> removed)
+      implements Whereabouts {
+    @Override
+    public boolean counts(String node) {
+      return Whereabouts.super.counts(node) && !removed.contains(node);
+    }
   }
 
   final class Replica implements LogListener {
