@@ -217,7 +217,7 @@ final class StatusRoutes {
         metrics.lastSecond(),
         groups.localStatus(),
         withPeers ? groups.heardLately() : null,
-        trouble.get().or(disk::trouble).orElse(null),
+        trouble.get().or(disk::trouble).or(groups.vitals()::trouble).orElse(null),
         Links.VERSION,
         disk);
   }

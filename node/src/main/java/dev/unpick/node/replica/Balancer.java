@@ -28,11 +28,12 @@ final class Balancer {
     return isTroubled;
   }
 
-  /** Whether it has led with a problem beside a fit follower, for two rounds in a row. */
+  /** Whether it leads beside a fit follower, with a problem that has lasted for two rounds. */
   synchronized boolean mustLeave(ReplicaStatus own, List<ReplicaStatus> all) {
-    boolean couldLeave = own.problem() != null && !successors(own, all).isEmpty();
+    String problem = own.problem();
+    boolean couldLeave = problem != null && !successors(own, all).isEmpty();
     troubledRounds = couldLeave ? troubledRounds + 1 : 0;
-    if (troubledRounds < 2) {
+    if (troubledRounds < (problem != null && Paces.isSlowness(problem) ? 1 : 2)) {
       return false;
     }
     troubledRounds = 0;

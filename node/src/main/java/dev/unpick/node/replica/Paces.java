@@ -9,7 +9,9 @@ import dev.unpick.node.replica.LeaderShares.Standing;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,6 +72,7 @@ final class Paces {
   private final Map<String, Pace> peers = new ConcurrentHashMap<>();
   private volatile Map<String, Pace> fellows = Map.of();
   private volatile @Nullable String problem;
+  private volatile @Nullable String trouble;
   private volatile BooleanSupplier warmedUp = () -> true;
   private volatile long round;
   private volatile long writeNanos;
@@ -115,8 +118,9 @@ final class Paces {
     long own = writeNanos;
     Predicate<Pace> isQuicker = it -> it.writeNanos > 0 && it.writeNanos * SLOW_DISK_TIMES <= own;
     boolean hasSlowDisk = hasSlowLog || (own >= SLOW_WRITE_NANOS && areMost(isQuicker));
-    boolean pausesAlone = !steal.explains(paused) && areMost(Pace::quick);
-    Sign sign = hasSlowDisk ? Sign.SICK : pausesAlone ? paused : Sign.WELL;
+    boolean pausesAlone = paused != Sign.WELL && areMost(Pace::quick);
+    boolean pausesCount = pausesAlone && !steal.explains(pauses.lastExcess());
+    Sign sign = hasSlowDisk ? Sign.SICK : pausesCount ? paused : Sign.WELL;
     if (sign == Sign.SICK && !hasSlowDisk && lacksFellows) {
       sign = Sign.SLOW; // It may only have taken over too many.
     }
@@ -145,6 +149,15 @@ final class Paces {
     } else {
       problem = hasSlowDisk ? SLOW_DISK : PAUSED;
     }
+    // With fewer leaders it has time to spare, though its host is no better.
+    boolean isWithheld =
+        granted < Capacity.FULL || (WITHHELD.equals(trouble) && steal.isConsiderable());
+    trouble = isWithheld ? WITHHELD : pausesAlone ? PAUSED : null;
+  }
+
+  /** Whether a replica's problem is one of these, which have lasted for two rounds at least. */
+  static boolean isSlowness(String problem) {
+    return List.of(PAUSED, SLOW_DISK, WITHHELD).contains(problem);
   }
 
   private int grantedThirds(int own) {
@@ -227,6 +240,11 @@ final class Paces {
     boolean isWarm = isWarm();
     fellows.forEach((node, pace) -> all.put(node, new Fellow(pace.standing, isWarm && !pace.warm)));
     return all;
+  }
+
+  /** What keeps this node from running as freely as its fellows, even if it still leads. */
+  Optional<String> trouble() {
+    return Optional.ofNullable(trouble);
   }
 
   /** Why this node should lead nothing, if it is that slow. */

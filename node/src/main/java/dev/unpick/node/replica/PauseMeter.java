@@ -27,6 +27,7 @@ final class PauseMeter {
   private final long napNanos;
   private final double tolerated;
   private double debtNanos;
+  private double excess;
   private long recentNanos;
   private long recentLateNanos;
   private volatile long lateNanos;
@@ -69,7 +70,7 @@ final class PauseMeter {
 
   /** How the time since the last call has been. */
   synchronized Capacity.Sign takeSign() {
-    double excess = (double) recentLateNanos / Math.max(1, recentNanos) - tolerated;
+    excess = (double) recentLateNanos / Math.max(1, recentNanos) - tolerated;
     recentNanos = 0;
     recentLateNanos = 0;
     if (!slow) {
@@ -78,6 +79,11 @@ final class PauseMeter {
     return excess <= 0
         ? Capacity.Sign.RECOVERING
         : excess < GRAVE_SHARE ? Capacity.Sign.SLOW : Capacity.Sign.SICK;
+  }
+
+  /** The share of the time behind the last sign for which it was late, past what is tolerated. */
+  synchronized double lastExcess() {
+    return excess;
   }
 
   /** In all, since the start. */

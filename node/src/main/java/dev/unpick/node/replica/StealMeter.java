@@ -21,8 +21,12 @@ final class StealMeter {
   private static final double IDLE_SMOOTHING = 3;
   private static final double STEAL_SMOOTHING = 6;
 
-  /** A machine that is idle for more of its time is not short of any, whatever it loses. */
+  /** A machine that is idle for more of its time is not short of any, unless it loses much. */
   private static final double SHORT_UP_TO = 0.15;
+
+  private static final double GRAVELY_SHORT_UP_TO = 0.25;
+  private static final double GRAVE_SHARE = 0.4;
+  private static final double CONSIDERABLE_SHARE = 0.25;
 
   /** Some hosts take this much in slices that are long enough to be pauses. */
   private static final double PAUSING_SHARE = 0.1;
@@ -60,14 +64,20 @@ final class StealMeter {
     last = now;
   }
 
-  /** Whether the host has lately taken enough for such pauses of the node to be its doing. */
-  boolean explains(Capacity.Sign pauses) {
-    return lately >= (pauses == Capacity.Sign.SICK ? 2 : 1) * PAUSING_SHARE;
+  /** Whether the host has lately taken all of a node's pauses that are past what is tolerated. */
+  boolean explains(double excessShare) {
+    return lately >= Math.max(PAUSING_SHARE, excessShare);
+  }
+
+  /** Whether the host takes much, even if the machine has time to spare. */
+  boolean isConsiderable() {
+    return stolen >= CONSIDERABLE_SHARE;
   }
 
   /** How many hundredths it gets of the time that it wants: all, unless it has none to spare. */
   int grantedPercent() {
-    return idle <= SHORT_UP_TO ? (int) Math.round(100 * (1 - stolen)) : 100;
+    boolean isShort = idle <= (stolen > GRAVE_SHARE ? GRAVELY_SHORT_UP_TO : SHORT_UP_TO);
+    return isShort ? (int) Math.round(100 * (1 - stolen)) : 100;
   }
 
   private static double towards(double sample, double mean, double smoothing) {

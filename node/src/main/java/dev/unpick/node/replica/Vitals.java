@@ -4,6 +4,7 @@ import dev.unpick.replication.link.Links;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -51,6 +52,11 @@ public final class Vitals {
   /** Other nodes keep their busy leaders until then, but not for long. */
   public void coldUntil(BooleanSupplier warmedUp) {
     paces.coldUntil(warmedUp);
+  }
+
+  /** See {@link Paces#trouble}. */
+  public Optional<String> trouble() {
+    return paces.trouble();
   }
 
   /** The messages that asked for rows, and had waited until nobody awaited them. */

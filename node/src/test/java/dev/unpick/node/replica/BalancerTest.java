@@ -12,12 +12,23 @@ class BalancerTest {
   @Test
   void aLeaderWithAProblemLeavesInTheSecondRound_ifAFollowerIsFit() {
     var balancer = new Balancer();
-    ReplicaStatus own = status("b", State.LEADER, Paces.PAUSED);
+    ReplicaStatus own = status("b", State.LEADER, "Its disk is full");
     List<ReplicaStatus> unfit = List.of(status("a", State.CATCHING_UP, null), own);
     List<ReplicaStatus> fit = List.of(status("a", State.FOLLOWER, null), own);
 
     assertThat(Stream.of(unfit, unfit, fit, fit).map(all -> balancer.mustLeave(own, all)))
         .containsExactly(false, false, false, true);
+  }
+
+  /** Those have lasted two rounds already, so a third would only delay the handover. */
+  @Test
+  void oneWhoseNodeIsTooSlowLeavesInTheFirst() {
+    for (String problem : List.of(Paces.PAUSED, Paces.SLOW_DISK, Paces.WITHHELD)) {
+      ReplicaStatus own = status("b", State.LEADER, problem);
+
+      assertThat(new Balancer().mustLeave(own, List.of(status("a", State.FOLLOWER, null), own)))
+          .isTrue();
+    }
   }
 
   private static ReplicaStatus status(String node, State state, @Nullable String problem) {

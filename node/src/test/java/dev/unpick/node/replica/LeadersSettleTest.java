@@ -43,6 +43,7 @@ class LeadersSettleTest {
     first.steal = () -> 0.5;
     assertThat(model.run(22)).isLessThanOrEqualTo(55);
     assertThat(first.leads()).isBetween(30, 45);
+    assertThat(first.paces().trouble()).hasValue(Paces.WITHHELD);
     assertThat(model.run(400)).isLessThanOrEqualTo(300);
 
     model.load = Load.PRESSED;
@@ -56,6 +57,7 @@ class LeadersSettleTest {
     first.steal = () -> 0.2 + 0.1 * random.nextDouble();
     first.paused = _ -> 0.25 + 0.2 * random.nextDouble();
     assertThat(model.run(300)).isZero();
+    assertThat(first.paces().trouble()).hasValue(Paces.PAUSED);
 
     model.load = Load.IDLE;
     first.steal = () -> 0.8;
@@ -125,10 +127,10 @@ class LeadersSettleTest {
   }
 
   @Test
-  void aSickMachineLosesAllWithinFiveSeconds_evenlyAndInARepairToo_andGetsThemBack() {
+  void aSickMachineLosesAllWithinFourSeconds_evenlyAndInARepairToo_andGetsThemBack() {
     model.load = Load.PRESSED;
     first.paused = _ -> 0.5;
-    assertThat(model.run(5)).isEqualTo(84);
+    assertThat(model.run(4)).isEqualTo(84);
     assertThat(model.counts().subList(1, 3)).allMatch(it -> Math.abs(it - 125) <= 3);
     assertThat(first.paces().problem()).isEqualTo(Paces.PAUSED);
 
@@ -239,6 +241,30 @@ class LeadersSettleTest {
       bySecond.add(model.run(1));
     }
     assertThat(bySecond).containsExactly(2, 4, 8);
+  }
+
+  @Test
+  void idleOnesGoBackAfterFiveSeconds_toAColdNodeToo() {
+    model.load = Load.IDLE;
+    first.kill();
+    model.run(30);
+    first.start();
+    first.isCold = true;
+
+    assertThat(model.run(LeaderShares.FIT_ROUNDS - 1)).isZero();
+    assertThat(model.run(3)).isGreaterThanOrEqualTo(16);
+    model.run(10);
+    assertThat(model.misplaced()).isZero();
+  }
+
+  @Test
+  void busyOnesWaitFiveSecondsToo() {
+    first.kill();
+    model.run(30);
+    first.start();
+
+    assertThat(model.run(LeaderShares.FIT_ROUNDS - 1)).isZero();
+    assertThat(model.run(3)).isPositive();
   }
 
   @Test

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PacesTest {
   private static final Set<String> FELLOWS = Set.of("1", "2");
@@ -83,12 +85,19 @@ class PacesTest {
   @Test
   void aFullMachineWhoseHostTakesHalfItsTimeSaysSoWithinSeconds() {
     spend(10, 70, 2);
+    assertThat(own.trouble()).isEmpty();
     spend(7, 48, 52);
+    assertThat(own.trouble()).hasValue(Paces.WITHHELD);
     assertThat(own.capacity()).isEqualTo(2);
     spend(5, 48, 52);
     assertThat(own.capacity()).isEqualTo(1);
-    assertThat(own.problem()).isNull();
 
+    // It has less to do now, and its host is no better.
+    spend(60, 15, 15);
+    assertThat(own.trouble()).hasValue(Paces.WITHHELD);
+
+    spend(5, 15, 1);
+    assertThat(own.trouble()).isEmpty();
     spend(Capacity.FIRST_CALM_ROUNDS + 1, 15, 1);
     assertThat(own.capacity()).isEqualTo(Capacity.FULL);
   }
@@ -98,6 +107,43 @@ class PacesTest {
   void itNeedNotBeQuiteFull() {
     spend(20, 42, 47);
     assertThat(own.capacity()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"59, 41", "45, 31", "30, 54"})
+  void overFortyPercentCountsUpToAQuarterIdle(int busy, int stolen) {
+    spend(5, 50, 2);
+    spend(25, busy, stolen);
+
+    assertThat(own.capacity()).isLessThan(Capacity.FULL);
+    assertThat(own.trouble()).hasValue(Paces.WITHHELD);
+  }
+
+  @Test
+  void pausesAreNamedWhileItStillLeadsSome() {
+    pause(1, 0);
+    pause(2, 0);
+    rounds(2, 1, 1, 1);
+    for (int round = 0; round < 12 && own.capacity() == Capacity.FULL; round++) {
+      runPaused(30);
+      rounds(1, 1, 1, 1);
+    }
+
+    assertThat(own.capacity()).isEqualTo(2);
+    assertThat(own.trouble()).hasValue(Paces.PAUSED);
+  }
+
+  @Test
+  void aLittleStealDoesNotExcuseANodeThatRunsHalfTheTime() {
+    pause(1, 0);
+    pause(2, 0);
+    spend(10, 30, 8);
+    for (int round = 0; round < 4; round++) {
+      runPaused(50);
+      spend(1, 30, 8);
+    }
+
+    assertThat(own.problem()).isEqualTo(Paces.PAUSED);
   }
 
   @Test
@@ -113,6 +159,7 @@ class PacesTest {
     assertThat(own.capacity()).isEqualTo(Capacity.FULL);
     spend(60, 2, 6);
     assertThat(own.capacity()).isEqualTo(Capacity.FULL);
+    assertThat(own.trouble()).isEmpty();
   }
 
   /** Machines that had little to do lost this much, and their leaders moved to and fro. */
@@ -120,7 +167,9 @@ class PacesTest {
   void norIsStealWhileTheMachineHasTimeToSpare() {
     spend(5, 50, 2);
     spend(10, 8, 8);
-    spend(60, 30, 54);
+    spend(4, 10, 50);
+    spend(60, 25, 45);
+    assertThat(own.trouble()).isEmpty();
     assertThat(own.capacity()).isEqualTo(Capacity.FULL);
   }
 
@@ -141,6 +190,16 @@ class PacesTest {
           .getFirst()
           .measure("cpu  %d 0 0 %d 0 0 0 %d 0 0".formatted(ticks[0], ticks[1], ticks[2]));
       rounds(1, 1, 1, 1);
+    }
+  }
+
+  /** A second of the first node, which is stopped for so long in each tenth of it. */
+  private void runPaused(int millis) {
+    for (int tenth = 0; tenth < 10; tenth++) {
+      meters.getFirst().wokeAfter(Duration.ofMillis(10 + millis).toNanos());
+      for (int ran = 10 + millis; ran < 100; ran += 10) {
+        meters.getFirst().wokeAfter(Duration.ofMillis(10).toNanos());
+      }
     }
   }
 

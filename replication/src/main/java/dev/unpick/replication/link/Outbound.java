@@ -42,7 +42,7 @@ final class Outbound {
    */
   static final int MOST_HANDSHAKE_SWEEPS = 8 * CLOSE_AFTER_SWEEPS;
 
-  private static final String SILENT = "it has gone silent";
+  static final String SILENT = "it has gone silent";
 
   private record Pending(Links.Reply reply, long deadlineNanos) {}
 
