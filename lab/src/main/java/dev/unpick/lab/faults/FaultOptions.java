@@ -33,6 +33,18 @@ final class FaultOptions {
   Shape shape = Shape.COMPACT;
 
   @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "For each service. Default: what suits the shape and this machine.")
+  @Nullable Integer partitions;
+
+  @Option(
+      names = "--sync-ms",
+      paramLabel = "N",
+      description = "Once the cluster has started, every sync of every node takes this much longer.")
+  int syncMillis;
+
+  @Option(
       names = "--rate",
       paramLabel = "N",
       description = "Live writes a second. Default: ${DEFAULT-VALUE}.")
@@ -111,6 +123,12 @@ final class FaultOptions {
           "--healing and --restores run on this machine, in the shape shared or compact.");
     } else if (only.equals(List.of(Fault.LONG_OUTAGE)) && !shape.processPerReplica()) {
       throw new CommandFailure("long-outage needs --shape tidewell or fleet.");
+    } else if (partitions != null && partitions < 1) {
+      throw new CommandFailure("--partitions must be at least 1.");
+    } else if (syncMillis < 0) {
+      throw new CommandFailure("--sync-ms cannot be negative.");
+    } else if (syncMillis > 0 && (site.isElsewhere() || restores != null)) {
+      throw new CommandFailure("--sync-ms runs on this machine, and not with --restores.");
     } else if (history < 0) {
       throw new CommandFailure("--history cannot be negative.");
     }

@@ -137,7 +137,9 @@ final class FaultRun implements AutoCloseable {
     if (machines == null) {
       bed.start(terminal);
     } else {
-      if (!machines.hasShim()) {
+      if (!machines.hasShim() && options.syncMillis > 0) {
+        throw new CommandFailure("--sync-ms needs Linux and cc.");
+      } else if (!machines.hasShim()) {
         terminal.warn("Clock faults, slow disks and full disks need Linux and cc: none will run.");
       }
       StartCache.prepare(terminal::progress);
@@ -148,6 +150,9 @@ final class FaultRun implements AutoCloseable {
       watching.start(Duration.ofSeconds(1), machines::supervise);
     }
     awaitNodes();
+    if (machines != null && options.syncMillis > 0) {
+      machines.slowEveryDisk(Duration.ofMillis(options.syncMillis));
+    }
   }
 
   /** The file {@code rebooted} says that an upgrade has cost every replica its mark. */
@@ -170,6 +175,9 @@ final class FaultRun implements AutoCloseable {
     long sinceMillis = bed.folder().resolve("switching").toFile().lastModified();
     if (sinceMillis != 0) {
       Span span = Span.since(sinceMillis * 1000);
+      for (Latencies.Second second : load.latencies().series(span, span.fromMicros())) {
+        logbook.note("Since the order to switch: " + Json.write(second));
+      }
       figures
           .put("switch_rate", load.latencies().writesPerSecond(span))
           .put("switch_longest_write_ms", load.latencies().percentileMillis(span, 100))

@@ -47,7 +47,7 @@ public final class FaultsCommand extends TerminalCommand {
     BadNight night = BadNight.scaled(firm, options.scale);
     var workload =
         new NightWorkload(firm, night, night.ordinaryActionsIn(options.history), Span.nowMicros());
-    Layout layout = Layout.tidewell(options.shape, null);
+    Layout layout = Layout.tidewell(options.shape, options.partitions);
     List<Phase> phases = workload.history();
     // Nodes on other machines have only Tidewell's jar.
     if (!options.site.isElsewhere()) {

@@ -10,13 +10,14 @@ import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.ReplicaStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What the replicas say of themselves, and which groups a fault has left without a majority. */
@@ -42,8 +43,9 @@ final class Health {
 
   /** The replica that claims to lead, or else the first. */
   NodeSpec leaderOf(GroupSpec group) {
+    var round = new Round();
     return group.replicas().stream()
-        .filter(node -> status(node, group).map(Health::leads).orElse(false))
+        .filter(node -> round.isLedBy(group, node))
         .findFirst()
         .orElse(group.replicas().getFirst());
   }
@@ -54,19 +56,19 @@ final class Health {
 
   /** Waits until each group has a leader and only healthy replicas. If not, that is a hang. */
   boolean awaitWhole(List<GroupSpec> groups) {
-    return awaitEach(groups, this::isWhole, "recovered");
+    return awaitEach(groups, Round::isWhole, "recovered");
   }
 
   /** Orders a move, again and again, until each group has just these replicas. */
   boolean awaitMoved(List<GroupSpec> groups) {
-    return awaitEach(groups, this::orderMove, "moved");
+    return awaitEach(groups, (_, group) -> orderMove(group), "moved");
   }
 
   /** Waits until each group is led by its first node. */
   boolean awaitBalanced(List<GroupSpec> groups) {
     return awaitEach(
         groups,
-        group -> status(group.replicas().getFirst(), group).filter(Health::leads).isPresent(),
+        (round, group) -> round.isLedBy(group, group.replicas().getFirst()),
         "gone back to its first node");
   }
 
@@ -74,25 +76,25 @@ final class Health {
   boolean awaitSuccessor(GroupSpec group, NodeSpec leader, Runnable step) {
     return awaitEach(
         List.of(group),
-        _ -> {
+        (round, _) -> {
           step.run();
           return group.replicas().stream()
               .filter(node -> !node.equals(leader))
-              .anyMatch(node -> status(node, group).filter(Health::leads).isPresent());
+              .anyMatch(node -> round.isLedBy(group, node));
         },
         "left the slow " + leader.name());
   }
 
   /** Orders each group to go on without a node, again and again, until it has a leader. */
   boolean awaitResumed(List<GroupSpec> groups, NodeSpec gone) {
-    return awaitEach(groups, group -> orderResume(group, gone), "resumed");
+    return awaitEach(groups, (_, group) -> orderResume(group, gone), "resumed");
   }
 
   private boolean orderResume(GroupSpec group, NodeSpec gone) {
     NodeSpec asked =
         group.replicas().stream().filter(node -> !node.equals(gone)).findFirst().orElseThrow();
     var order = Json.MAPPER.<JsonNode>valueToTree(new Orders.Resume(List.of(gone.name()), REASON));
-    BooleanSupplier isLed = () -> statuses(group).stream().anyMatch(Health::leads);
+    BooleanSupplier isLed = () -> new Round().statuses(group).stream().anyMatch(Health::leads);
     return isLed.getAsBoolean()
         || (api.post(asked, adminPath(group, "resume"), bed.freshOperatorToken(), order).isOk()
             && Loops.await(isLed, RECOVERY_PATIENCE));
@@ -102,18 +104,20 @@ final class Health {
     return "/v1/admin/groups/" + group.number() + "/" + verb;
   }
 
-  private boolean awaitEach(List<GroupSpec> groups, Predicate<GroupSpec> done, String what) {
+  private boolean awaitEach(List<GroupSpec> groups, BiPredicate<Round, GroupSpec> done, String what) {
     var waiting = new ArrayList<>(groups);
     BooleanSupplier allDone =
         () -> {
-          waiting.removeIf(done);
+          var round = new Round();
+          waiting.removeIf(group -> done.test(round, group));
           return waiting.isEmpty();
         };
     if (!Loops.await(allDone, RECOVERY_PATIENCE)) {
+      var last = new Round();
       waiting.forEach(
           group ->
               logbook.violation(
-                  Violation.HANGS, group.name() + " has not " + what + ": " + statuses(group)));
+                  Violation.HANGS, group.name() + " has not " + what + ": " + last.statuses(group)));
     }
     return waiting.isEmpty();
   }
@@ -149,7 +153,11 @@ final class Health {
     return outageEndMicros.getOrDefault(group.number(), 0L);
   }
 
-  private boolean isWhole(GroupSpec group) {
+  /** Asks each node at most once, since its answer has all of its groups. */
+  private final class Round {
+    private final Map<NodeSpec, List<ReplicaStatus>> answers = new HashMap<>();
+
+  boolean isWhole(GroupSpec group) {
     List<ReplicaStatus> replicas = statuses(group);
     return replicas.size() == group.replicas().size()
         && replicas.stream().allMatch(replica -> replica.healthy() && replica.leader() != null)
@@ -157,18 +165,24 @@ final class Health {
         && replicas.stream().anyMatch(Health::leads);
   }
 
-  private static boolean hasMembers(ReplicaStatus replica, GroupSpec group) {
-    return Set.copyOf(replica.members()).equals(Set.copyOf(group.nodeNames()));
-  }
+    boolean isLedBy(GroupSpec group, NodeSpec node) {
+      return status(node, group).filter(Health::leads).isPresent();
+    }
 
-  private List<ReplicaStatus> statuses(GroupSpec group) {
+  List<ReplicaStatus> statuses(GroupSpec group) {
     return group.replicas().stream().flatMap(node -> status(node, group).stream()).toList();
   }
 
   private Optional<ReplicaStatus> status(NodeSpec node, GroupSpec group) {
-    return replicas(api.get(node, "/v1/node", token))
+    return answers.computeIfAbsent(node, _ -> replicas(api.get(node, "/v1/node", token)).toList()).stream()
         .filter(replica -> replica.group() == group.number())
         .findFirst();
+  }
+
+  }
+
+  private static boolean hasMembers(ReplicaStatus replica, GroupSpec group) {
+    return Set.copyOf(replica.members()).equals(Set.copyOf(group.nodeNames()));
   }
 
   private static Stream<ReplicaStatus> replicas(NodeApi.Answer answer) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.apache.commons.io.file.PathUtils;
@@ -41,6 +42,7 @@ final class Machines implements AutoCloseable {
   private final Set<NodeSpec> running = ConcurrentHashMap.newKeySet();
   private final Set<Integer> blackedOut = ConcurrentHashMap.newKeySet();
   private volatile @Nullable NextBuild upgradedTo;
+  private volatile long usualSyncDelayMicros;
 
   Machines(Testbed bed, Logbook logbook) throws IOException, InterruptedException {
     this.bed = bed;
@@ -66,7 +68,16 @@ final class Machines implements AutoCloseable {
   }
 
   void set(NodeSpec node, Shim.Setting setting, long value) throws IOException {
-    Objects.requireNonNull(shim).set(node, setting, value);
+    long usual = setting == Shim.Setting.SYNC_DELAY_MICROS ? usualSyncDelayMicros : 0;
+    Objects.requireNonNull(shim).set(node, setting, usual + value);
+  }
+
+  /** For the rest of the run. A fault's delay comes on top. */
+  void slowEveryDisk(Duration delay) throws IOException {
+    usualSyncDelayMicros = TimeUnit.MICROSECONDS.convert(delay);
+    for (NodeSpec node : nodes.cluster().nodes()) {
+      set(node, Shim.Setting.SYNC_DELAY_MICROS, 0);
+    }
   }
 
   void start(NodeSpec node) {
