@@ -40,4 +40,3 @@ An outside check of limits, by a model, filled disks to the last byte in four wa
 ## What is left
 
 - One full follower of three still stores every write until its replica stops. It recovers once there is room.
-- A conversion of stored data in an upgrade does not ask for room.

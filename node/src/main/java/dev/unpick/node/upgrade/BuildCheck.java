@@ -5,7 +5,10 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.core.upgrade.Machines;
 import dev.unpick.core.upgrade.Upgrade;
+import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.store.Batch;
+import java.io.File;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
@@ -64,11 +67,15 @@ public final class BuildCheck {
     if (stores != null) {
       RocksLibrary.load(stores.resolve("native"));
       catalog.withKeptCode(kept::load);
+      File disk = stores.toFile();
+      var room =
+          new ConversionRoom(
+              () -> new NodeReport.Disk(disk.getTotalSpace(), disk.getUsableSpace(), false, false));
       for (int group = 0; group <= catalog.partitionCount(); group++) {
         Path checkpoint = LayoutRecord.replicaFolder(stores, group);
         if (Files.exists(checkpoint)) {
           progress.accept("opening " + catalog.groupName(group));
-          lead(group, catalog, cluster.name(), checkpoint, stores.resolve("trial"));
+          lead(group, catalog, cluster.name(), checkpoint, stores.resolve("trial"), room);
         }
       }
     }
@@ -78,7 +85,7 @@ public final class BuildCheck {
 
   /** Converts a copy of a store, and opens a leader's machine on it. */
   private static void lead(
-      int group, Catalog catalog, String cluster, Path checkpoint, Path trial) {
+      int group, Catalog catalog, String cluster, Path checkpoint, Path trial, ConversionRoom room) {
     try {
       DiskStore.install(Checkpoint.read(checkpoint), trial);
       try (DiskStore store = DiskStore.open(trial, StoreOptions.DEFAULT)) {
@@ -87,7 +94,9 @@ public final class BuildCheck {
         while (ValueFormat.isOutdated(store)) {
           var conversion = new Staging(store, term, settings.cacheEntries());
           Upgrade.stage(group, catalog, conversion);
-          store.apply(Objects.requireNonNull(conversion.seal()));
+          Batch step = Objects.requireNonNull(conversion.seal());
+          room.askFor(step);
+          store.apply(step);
         }
         long now = System.currentTimeMillis() * 1000;
         var _ = Machines.open(group, catalog, settings, store, term, now);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 
 /**
@@ -29,6 +30,16 @@ public final class Upgrade {
       stage(group, new Catalog(), staging);
       store.apply(requireNonNull(staging.seal()));
     }
+  }
+
+  /** What a step writes. */
+  public static long bytesOf(Batch step) {
+    long bytes = 0;
+    for (Batch.Put put : step.puts()) {
+      byte[] value = put.value();
+      bytes += put.key().length + (value == null ? 0L : value.length);
+    }
+    return bytes;
   }
 
   /** Adds the next step to the open batch. A format's last step raises the store's format. */

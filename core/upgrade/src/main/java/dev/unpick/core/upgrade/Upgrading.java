@@ -7,6 +7,9 @@ import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.store.Batch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,8 +26,16 @@ import org.jspecify.annotations.Nullable;
  * and then opens the next machine. The group's own therefore only ever sees the current format.
  */
 final class Upgrading implements Machine {
+  /** The disk's reserve covers a step of up to this size, and reads and expiry wait for it. */
+  private static final long SMALL_STEP_BYTES = 16 << 10;
+
   private final Staging conversion;
   private final LongFunction<Machine> openAt;
+
+  /** The step, from when it is sealed until there is room for it. */
+  private @Nullable Batch step;
+
+  private Supplier<DiskRoom> room = () -> DiskRoom.ENOUGH;
 
   /** These wait for one commit. If it fails, the host drops this machine and answers them. */
   private final Map<Long, Command> waiting = new LinkedHashMap<>();
@@ -63,6 +74,7 @@ final class Upgrading implements Machine {
 
   @Override
   public void checkRoomWith(Supplier<DiskRoom> room) {
+    this.room = room;
     briefing.add(next -> next.checkRoomWith(room));
   }
 
@@ -146,7 +158,29 @@ final class Upgrading implements Machine {
   @Override
   public Ready drain(long now) {
     lastNow = now;
-    return machine == null ? new Ready(conversion.seal(), List.of(), false) : machine.drain(now);
+    if (machine != null) {
+      return machine.drain(now);
+    }
+    Batch due = step == null ? conversion.seal() : step;
+    boolean isLarge = due != null && Upgrade.bytesOf(due) > SMALL_STEP_BYTES;
+    DiskRoom found = isLarge ? room.get() : DiskRoom.ENOUGH;
+    step = found == DiskRoom.ENOUGH ? null : due;
+    return switch (found) {
+      case ENOUGH -> new Ready(due, List.of(), false);
+      case SCARCE -> new Ready(null, List.of(), false);
+      case NONE -> new Ready(null, refuseWaiting(), false);
+    };
+  }
+
+  private List<Output> refuseWaiting() {
+    Reply refusal =
+        Reply.refuse(
+            Problem.OVERLOADED,
+            "The group needs room on its disks to convert an earlier release's data. Add space");
+    List<Output> answers =
+        waiting.keySet().stream().<Output>map(it -> new Output.Respond(it, refusal)).toList();
+    waiting.clear();
+    return answers;
   }
 
   @Override
