@@ -5,7 +5,11 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.unpick.replication.CorruptionException;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -60,9 +64,12 @@ final class Segment implements Closeable {
     this.writer = FileChannel.open(path, CREATE, WRITE);
     this.reader = new RandomAccessFile(path.toFile(), "r");
     this.fileBytes = writer.size();
-    for (byte[] payload; (payload = readAt(nextIndex(), bytes(), fileBytes)) != null; ) {
-      add(payload.length);
-      found.accept(payload);
+    try (var in =
+        new DataInputStream(new BufferedInputStream(new FileInputStream(path.toFile()), SMALL_APPEND_BYTES))) {
+      for (byte[] payload; (payload = read(in, nextIndex(), fileBytes - bytes())) != null; ) {
+        add(payload.length);
+        found.accept(payload);
+      }
     }
   }
 
@@ -261,19 +268,24 @@ final class Segment implements Closeable {
 
   private synchronized byte @Nullable [] readAt(long index, long offset, long limit)
       throws IOException {
-    long room = Math.min(limit, reader.length()) - offset - HEADER_BYTES;
+    reader.seek(offset);
+    return read(reader, index, Math.min(limit, reader.length()) - offset);
+  }
+
+  /** Null unless a whole record with that index lies in the next so many bytes. */
+  private static byte @Nullable [] read(DataInput in, long index, long bytes) throws IOException {
+    long room = bytes - HEADER_BYTES;
     if (room <= 0) {
       return null;
     }
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    reader.seek(offset);
-    reader.readFully(header.array());
+    in.readFully(header.array());
     int length = header.getInt();
     if (length <= 0 || length > room) {
       return null;
     }
     byte[] payload = new byte[length];
-    reader.readFully(payload);
+    in.readFully(payload);
     return header.getInt() == checksum(index, payload) ? payload : null;
   }
 

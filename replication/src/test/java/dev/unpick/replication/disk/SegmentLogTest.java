@@ -3,6 +3,7 @@ package dev.unpick.replication.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.unpick.replication.Await;
 import dev.unpick.replication.CorruptionException;
@@ -12,6 +13,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SegmentLogTest {
   private static final int RECORD_BYTES = 8 + 4;
+  private static final Path OWN_COUNTERS = Path.of("/proc/thread-self/io");
 
   @TempDir Path folder;
 
@@ -60,6 +63,28 @@ class SegmentLogTest {
       }
     }
     log.close();
+  }
+
+  /** A node reads all of its logs before it can vote. */
+  @Test
+  void openingReadsManyRecordsWithEachSystemCall() throws IOException {
+    assumeTrue(Files.isReadable(OWN_COUNTERS));
+    try (SegmentLog log = open(1 << 20)) {
+      log.append(Collections.nCopies(10_000, new byte[] {1, 2, 3, 4}));
+    }
+    long before = ownReads();
+
+    try (SegmentLog log = open(1 << 20)) {
+      assertThat(ownReads() - before).isLessThan(1000);
+      assertThat(log.lastIndex()).isEqualTo(10_000);
+    }
+  }
+
+  private static long ownReads() throws IOException {
+    return Files.readAllLines(OWN_COUNTERS).stream()
+        .filter(line -> line.startsWith("syscr: "))
+        .mapToLong(line -> Long.parseLong(line.substring("syscr: ".length())))
+        .sum();
   }
 
   @Test
