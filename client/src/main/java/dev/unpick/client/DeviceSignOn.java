@@ -22,6 +22,7 @@ public final class DeviceSignOn implements AutoCloseable {
   private static final int CONNECT_MILLIS = 2000;
   private static final int ANSWER_MILLIS = 25_000;
   private static final int MOST_FAILED_POLLS = 3;
+  private static final int RENEWAL_TRIES = 3;
   private static final int SLOW_DOWN_SECONDS = 5;
 
   private final Vertx vertx = Vertx.vertx(HttpClients.vertxOptions(1));
@@ -64,26 +65,36 @@ public final class DeviceSignOn implements AutoCloseable {
     }
   }
 
-  /** Asks the provider again about a person who has signed on. */
+  /**
+   * Asks the provider again about a person who has signed on. If an answer is lost, only the node
+   * that gave it knows what has replaced the refresh token, so each node is asked several times.
+   */
   public SignOn.Finished renew(String renewal) {
-    return askAny(
-        "/v1/sign-on/finish", new SignOn.Finish(renewal, null, null), SignOn.Finished.class);
+    var finish = new SignOn.Finish(renewal, null, null);
+    return askAny("/v1/sign-on/finish", finish, SignOn.Finished.class, RENEWAL_TRIES);
   }
 
   private <T> T askAny(String path, Object body, Class<T> type) {
+    return askAny(path, body, type, 1);
+  }
+
+  private <T> T askAny(String path, Object body, Class<T> type, int triesUnanswered) {
     var last = new RefusedException(Problem.BAD_REQUEST, "Name a node");
     for (URI node : nodes) {
-      try {
-        return Json.readAnswer(ask(node.resolve(path), body), type);
-      } catch (RefusedException e) {
-        if (!e.problem().retryable()) {
-          throw e;
+      for (int tries = 0; tries < triesUnanswered; tries++) {
+        try {
+          return Json.readAnswer(ask(node.resolve(path), body), type);
+        } catch (RefusedException e) {
+          if (!e.problem().retryable()) {
+            throw e;
+          }
+          last = e;
+          break;
+        } catch (Exception e) {
+          // Vert.x throws a checked failure as it is.
+          last =
+              new RefusedException(Problem.UNAVAILABLE, node + " does not answer: " + e.getMessage());
         }
-        last = e;
-      } catch (Exception e) {
-        // Vert.x throws a checked failure as it is.
-        last =
-            new RefusedException(Problem.UNAVAILABLE, node + " does not answer: " + e.getMessage());
       }
     }
     throw last;

@@ -75,7 +75,7 @@ public abstract class ConnectingCommand extends TerminalCommand {
     }
     Cluster cluster = cluster();
     if (login.isPresent() && login.get().isSignedBy(cluster)) {
-      return Connection.open(cluster, login.get().unexpiredToken());
+      return login.get().open(token -> Connection.open(cluster, token));
     }
     return given == null
         ? Connection.asOperator(cluster, principal)

@@ -33,12 +33,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missing the groups without which the command has shown something
  */
-public record Connection(UnpickClient client, String token, Set<String> missing)
+public record Connection(UnpickClient client, Token bearer, Set<String> missing)
     implements AutoCloseable {
   /** Long enough for a large import or a long watch. It never leaves this process's requests. */
   private static final Duration OWN_TOKEN_LIFETIME = Duration.ofHours(24);
 
   private static final Duration START_PATIENCE = Duration.ofSeconds(20);
+
+  /** A person's is replaced while a command runs. */
+  public interface Token extends AutoCloseable {
+    String current();
+
+    @Override
+    default void close() {}
+  }
 
   /** With a token made from the cluster's keys, for a principal or else for the user. */
   public static Connection asOperator(Cluster cluster, @Nullable String principal) {
@@ -79,7 +87,7 @@ public record Connection(UnpickClient client, String token, Set<String> missing)
     try {
       return new Connection(
           (authority == null ? builder : builder.trust(authority)).connect(),
-          token,
+          () -> token,
           new LinkedHashSet<>());
     } catch (RefusedException refused) {
       if (refused.problem() != Problem.UNAVAILABLE) {
@@ -97,17 +105,27 @@ public record Connection(UnpickClient client, String token, Set<String> missing)
     }
   }
 
+  /** The same client, which from now on acts with the other token. */
+  Connection with(Token other) {
+    return new Connection(client, other, missing);
+  }
+
+  /** Ask anew for each request. */
+  public String token() {
+    return bearer.current();
+  }
+
   public Operator operator() {
-    return client.operator(token);
+    return client.operator(token());
   }
 
   public Inspector inspector() {
-    return client.inspect();
+    return client.inspect(token());
   }
 
   /** For what is only shown. It does not wait for silent groups, and the command names them. */
   public Inspector listings() {
-    return client.inspect(token, missing::addAll);
+    return client.inspect(token(), missing::addAll);
   }
 
   public RepairView repair(long id) {
@@ -144,6 +162,7 @@ public record Connection(UnpickClient client, String token, Set<String> missing)
 
   @Override
   public void close() {
+    bearer.close();
     client.close();
   }
 }

@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import dev.unpick.model.api.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code unpick login} keeps. Its token goes only to the nodes that it was got from. */
@@ -33,7 +35,7 @@ record SavedLogin(
     @Nullable String renewal) {
   private static final String FILE = "session.json";
 
-  /** A command keeps its token to its end, so it does not begin with one that has less. */
+  /** A command does not begin with a token that has less, so most never renew it as they run. */
   private static final Duration LEAST_LIFE = Duration.ofMinutes(10);
 
   private static final int RENEWAL_TRIES = 3;
@@ -72,14 +74,43 @@ record SavedLogin(
   }
 
   Connection open() throws IOException {
-    return Connection.open(urls, trusted(), unexpiredToken());
+    return open(bearer -> Connection.open(urls, trusted(), bearer));
   }
 
-  String unexpiredToken() throws IOException {
+  /** The connection's token lasts for as long as the provider renews it. */
+  Connection open(Function<String, Connection> connect) throws IOException {
+    SavedLogin login = unexpired();
+    Connection connection;
+    try {
+      connection = connect.apply(login.token);
+    } catch (RefusedException e) {
+      if (e.problem() != Problem.UNAUTHENTICATED || login.renewal == null) {
+        throw e;
+      }
+      login = login.renewed(); // Its signing key may have been retired.
+      connection = connect.apply(login.token);
+    }
+    return login.renewal == null ? connection : connection.with(new LastingToken(login));
+  }
+
+  /** Empty once the person has signed off, or somebody else has signed on. */
+  Optional<SavedLogin> renewedIfStillSaved() throws IOException {
+    return find().filter(this::isSamePerson).isEmpty()
+        ? Optional.empty()
+        : Optional.of(renewed());
+  }
+
+  private boolean isSamePerson(SavedLogin other) {
+    return urls.equals(other.urls)
+        && (token.equals(other.token)
+            || Tokens.claimant(token).equals(Tokens.claimant(other.token)));
+  }
+
+  SavedLogin unexpired() throws IOException {
     String why = ". Run unpick login";
     if (renewal != null && endsWithin(LEAST_LIFE)) {
       try {
-        return renewed().token;
+        return renewed();
       } catch (RefusedException e) {
         why =
             ", and was not renewed. "
@@ -90,7 +121,7 @@ record SavedLogin(
     if (endsWithin(Duration.ZERO)) {
       throw new CommandFailure("Your sign-on ended at " + expires + why);
     }
-    return token;
+    return this;
   }
 
   private boolean endsWithin(Duration span) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
+import dev.unpick.node.auth.Permission;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
 import dev.unpick.node.auth.Identity;
 import io.vertx.core.http.HttpServerRequest;
@@ -72,7 +74,13 @@ public final class Exchange {
     }
     String key = requireNonNullElse(request().getHeader(IDEMPOTENCY_KEY), "");
     Admission.checkLength(IDEMPOTENCY_KEY, key.length(), Limits.KEY_CHARS);
-    return new Control.Author(identity.principal(), reason, key);
+    // A person whose account's name is too long goes by its digest, and is revoked by that name too.
+    List<String> shown = Caller.namesOf(identity.principal());
+    List<String> others =
+        identity.may(Permission.INSPECT)
+            ? identity.caller().via().stream().filter(name -> !shown.contains(name)).toList()
+            : List.of();
+    return new Control.Author(identity.principal(), reason, key).through(others);
   }
 
   public HttpServerRequest request() {

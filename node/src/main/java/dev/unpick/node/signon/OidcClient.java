@@ -89,6 +89,7 @@ public final class OidcClient implements AutoCloseable {
 
   private final OidcProvider provider;
   private final OidcTokens tokens;
+  private final SpentTokens spent = new SpentTokens();
   private final String issuer;
   private final List<String> sameAs;
   private final List<String> differsFrom;
@@ -203,8 +204,12 @@ public final class OidcClient implements AutoCloseable {
     return signedOn(given, offered(idTokenOf(given), "ID tokens"));
   }
 
-  /** Asks the provider about an account again. */
-  public Refreshed refresh(String used) {
+  /** Asks the provider about an account again. Whoever got no answer may repeat that here. */
+  public Refreshed refresh(String given) {
+    return spent.exchange(given, this::refreshAtProvider);
+  }
+
+  private Refreshed refreshAtProvider(String used) {
     TokenRequest request = requestFor(new RefreshTokenGrant(new RefreshToken(used))).build();
     AccessTokenResponse given = successOf(send(request, TokenResponse::parse));
     String idToken = idTokenOf(given);
