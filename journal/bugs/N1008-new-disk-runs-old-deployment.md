@@ -5,4 +5,5 @@
 - **Cause.** `deployed.json` went with the disk. The node's turn to restart never came, and leaderships returned to it meanwhile.
 - **Fix.** A node leads no partition until it has the topology, and no group while that names a deployment which it has missed. It restarts out of turn, and meanwhile refuses unknown names as retryable.
 - **Test.** `GroupsTest.aNodeThatLacksADeploymentLeadsNothing` and `RolloutTest.aNodeThatMissedADeploymentRestartsOutOfTurn`.
-- **Limit.** By reading, a node that was dead during a deployment and kept its disk may lead until it hears of the later topology. That is about a second, if it reaches any informed node. Since [the gate](../effect-gate.md) it sends no outside effect meanwhile.
+- **With its own disk.** A node that was dead during a deployment may lead before it hears of that, if the coordinator is down. That was listed as leading with the old code, wrongly: a leader runs the release that its store calls active, and none becomes active while a replica is down. Its outside effects wait at [the gate](../effect-gate.md).
+  But after ten seconds of asking in vain, it answered `not-found` for a service or handler that the deployment had added. That refusal is now retryable until it has heard the coordinator's nodes. `RolloutTest.oneThatCannotAskTheCoordinatorDoesNotDenyAServiceForGood` was seen to fail.

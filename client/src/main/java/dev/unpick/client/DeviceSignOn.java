@@ -93,7 +93,8 @@ public final class DeviceSignOn implements AutoCloseable {
         } catch (Exception e) {
           // Vert.x throws a checked failure as it is.
           last =
-              new RefusedException(Problem.UNAVAILABLE, node + " does not answer: " + e.getMessage());
+              new RefusedException(
+                  Problem.UNAVAILABLE, node + " does not answer: " + e.getMessage());
         }
       }
     }

@@ -290,6 +290,27 @@ class RolloutTest {
   }
 
   @Test
+  void oneThatCannotAskTheCoordinatorDoesNotDenyAServiceForGood() throws Exception {
+    try (var shop = new ShopCluster(folder, 3, "").start()) {
+      String token = shop.token("ann", Role.AGENT);
+      String body = "{\"service\":\"later\",\"table\":\"t\",\"key\":\"k\"}";
+      List.of("n1", "n2", "n3").forEach(shop::stop);
+      shop.start("n1");
+
+      // It stops asking after about ten seconds.
+      for (int tries = 0; tries < 130; tries++) {
+        assertThat(shop.send(token, "POST", "/v1/get", body).statusCode()).isEqualTo(503);
+        Thread.sleep(100);
+      }
+
+      shop.start("n2");
+      while (shop.send(token, "POST", "/v1/get", body).statusCode() != 404) {
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  @Test
   void theMachineThatDeploysDoesNotGoBackToItsEarlierFile() throws Exception {
     try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
       NodeSpec node = shop.cluster.nodeOrThrow("n1");

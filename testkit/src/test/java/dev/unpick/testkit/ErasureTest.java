@@ -14,6 +14,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.ErasureCommand;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.DecisionFilter;
@@ -443,6 +444,14 @@ class ErasureTest {
     eraseAs("otto");
     unpick.advance(Duration.ofSeconds(1));
     assertThat(unpick.exists(CUSTOMERS, ANN)).isFalse();
+  }
+
+  @Test
+  void aDatabasesPlaceNeedsATablesName() {
+    var attached = TestCluster.of(Attached.service("db"));
+
+    assertThatThrownBy(() -> attached.erase(List.of("db."), ANN))
+        .hasMessageContaining("name a table, as db.TABLE");
   }
 
   private void eraseAs(String operator) {

@@ -26,7 +26,9 @@ final class LastingToken implements Connection.Token {
     return login.token();
   }
 
-  /** Waits for a renewal that is under way, since its answer has the only copy of the next secret. */
+  /**
+   * Waits for a renewal that is under way, since its answer has the only copy of the next secret.
+   */
   @Override
   public void close() {
     closing.countDown();

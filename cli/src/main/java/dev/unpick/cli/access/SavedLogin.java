@@ -9,6 +9,7 @@ import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.ProblemDetails;
 import dev.unpick.client.wire.SignOn;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
@@ -23,7 +24,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import dev.unpick.model.api.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code unpick login} keeps. Its token goes only to the nodes that it was got from. */
@@ -95,9 +95,7 @@ record SavedLogin(
 
   /** Empty once the person has signed off, or somebody else has signed on. */
   Optional<SavedLogin> renewedIfStillSaved() throws IOException {
-    return find().filter(this::isSamePerson).isEmpty()
-        ? Optional.empty()
-        : Optional.of(renewed());
+    return find().filter(this::isSamePerson).isEmpty() ? Optional.empty() : Optional.of(renewed());
   }
 
   private boolean isSamePerson(SavedLogin other) {

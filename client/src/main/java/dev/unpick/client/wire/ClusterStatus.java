@@ -49,7 +49,7 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
   /**
    * A node's data disk.
    *
-   * @param fullInSeconds when history and logs will have filled it, if that is within a year
+   * @param fullInSeconds when history, rows and logs will have filled it, if that is within a year
    */
   public record Disk(
       long totalBytes, long freeBytes, long historyBytes, @Nullable Long fullInSeconds) {
@@ -60,7 +60,7 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
       return fullInSeconds == null || fullInSeconds >= NOTICE.toSeconds()
           ? Optional.empty()
           : Optional.of(
-              "History and logs will have filled its disk in about %d h. Add space, or lower retentionDays"
+              "History, rows and logs will have filled its disk in about %d h. Add space, or lower retentionDays"
                   .formatted(Duration.ofSeconds(fullInSeconds).toHours()));
     }
   }

@@ -41,7 +41,8 @@ final class FaultOptions {
   @Option(
       names = "--sync-ms",
       paramLabel = "N",
-      description = "Once the cluster has started, every sync of every node takes this much longer.")
+      description =
+          "Once the cluster has started, every sync of every node takes this much longer.")
   int syncMillis;
 
   @Option(

@@ -104,7 +104,8 @@ final class Health {
     return "/v1/admin/groups/" + group.number() + "/" + verb;
   }
 
-  private boolean awaitEach(List<GroupSpec> groups, BiPredicate<Round, GroupSpec> done, String what) {
+  private boolean awaitEach(
+      List<GroupSpec> groups, BiPredicate<Round, GroupSpec> done, String what) {
     var waiting = new ArrayList<>(groups);
     BooleanSupplier allDone =
         () -> {
@@ -117,7 +118,8 @@ final class Health {
       waiting.forEach(
           group ->
               logbook.violation(
-                  Violation.HANGS, group.name() + " has not " + what + ": " + last.statuses(group)));
+                  Violation.HANGS,
+                  group.name() + " has not " + what + ": " + last.statuses(group)));
     }
     return waiting.isEmpty();
   }
@@ -157,28 +159,29 @@ final class Health {
   private final class Round {
     private final Map<NodeSpec, List<ReplicaStatus>> answers = new HashMap<>();
 
-  boolean isWhole(GroupSpec group) {
-    List<ReplicaStatus> replicas = statuses(group);
-    return replicas.size() == group.replicas().size()
-        && replicas.stream().allMatch(replica -> replica.healthy() && replica.leader() != null)
-        && replicas.stream().allMatch(replica -> hasMembers(replica, group))
-        && replicas.stream().anyMatch(Health::leads);
-  }
+    boolean isWhole(GroupSpec group) {
+      List<ReplicaStatus> replicas = statuses(group);
+      return replicas.size() == group.replicas().size()
+          && replicas.stream().allMatch(replica -> replica.healthy() && replica.leader() != null)
+          && replicas.stream().allMatch(replica -> hasMembers(replica, group))
+          && replicas.stream().anyMatch(Health::leads);
+    }
 
     boolean isLedBy(GroupSpec group, NodeSpec node) {
       return status(node, group).filter(Health::leads).isPresent();
     }
 
-  List<ReplicaStatus> statuses(GroupSpec group) {
-    return group.replicas().stream().flatMap(node -> status(node, group).stream()).toList();
-  }
+    List<ReplicaStatus> statuses(GroupSpec group) {
+      return group.replicas().stream().flatMap(node -> status(node, group).stream()).toList();
+    }
 
-  private Optional<ReplicaStatus> status(NodeSpec node, GroupSpec group) {
-    return answers.computeIfAbsent(node, _ -> replicas(api.get(node, "/v1/node", token)).toList()).stream()
-        .filter(replica -> replica.group() == group.number())
-        .findFirst();
-  }
-
+    private Optional<ReplicaStatus> status(NodeSpec node, GroupSpec group) {
+      return answers
+          .computeIfAbsent(node, _ -> replicas(api.get(node, "/v1/node", token)).toList())
+          .stream()
+          .filter(replica -> replica.group() == group.number())
+          .findFirst();
+    }
   }
 
   private static boolean hasMembers(ReplicaStatus replica, GroupSpec group) {

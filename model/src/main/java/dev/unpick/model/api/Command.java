@@ -46,12 +46,20 @@ public sealed interface Command
 
     /** The same write, with more receipts. */
     default Write citing(List<Receipt> more) {
-      List<Receipt> all = Stream.concat(receipts().stream(), more.stream()).distinct().toList();
+      return with(
+          idempotencyKey(), Stream.concat(receipts().stream(), more.stream()).distinct().toList());
+    }
+
+    /** The same write, under another idempotency key. */
+    default Write keyed(String key) {
+      return with(key, receipts());
+    }
+
+    private Write with(String key, List<Receipt> all) {
       return switch (this) {
         case Invoke it ->
-            new Invoke(
-                it.caller, it.idempotencyKey, it.handler, it.input, all, it.query, it.posting);
-        case Edit it -> new Edit(it.caller, it.idempotencyKey, it.edit, all, it.left, it.reread);
+            new Invoke(it.caller, key, it.handler, it.input, all, it.query, it.posting);
+        case Edit it -> new Edit(it.caller, key, it.edit, all, it.left, it.reread);
       };
     }
   }

@@ -174,7 +174,7 @@ final class Admission {
     return codeMayChange.getAsBoolean()
         ? new RefusedException(
             Problem.UNAVAILABLE,
-            "This node has yet to restart with its new cluster file or jars. " + detail)
+            "This node may have yet to restart with a new cluster file or jars. " + detail)
         : new RefusedException(Problem.NOT_FOUND, detail);
   }
 

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
-import dev.unpick.node.auth.Permission;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
 import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Permission;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
@@ -74,7 +74,8 @@ public final class Exchange {
     }
     String key = requireNonNullElse(request().getHeader(IDEMPOTENCY_KEY), "");
     Admission.checkLength(IDEMPOTENCY_KEY, key.length(), Limits.KEY_CHARS);
-    // A person whose account's name is too long goes by its digest, and is revoked by that name too.
+    // A person whose account's name is too long goes by its digest, and is revoked by that name
+    // too.
     List<String> shown = Caller.namesOf(identity.principal());
     List<String> others =
         identity.may(Permission.INSPECT)

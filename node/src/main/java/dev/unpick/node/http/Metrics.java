@@ -129,7 +129,7 @@ final class Metrics {
         .baseUnit("bytes")
         .register(registry);
     Gauge.builder("unpick.disk.full.in", () -> secondsLeft(groups.diskOutlook()))
-        .description("When history and logs will have filled its disk")
+        .description("When history, rows and logs will have filled its disk")
         .baseUnit("seconds")
         .register(registry);
   }

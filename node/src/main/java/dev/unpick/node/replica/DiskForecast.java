@@ -7,9 +7,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When history and logs will have filled a disk, if they go on growing. History goes by its files'
- * own dates, so it needs no memory, and a refill or another program's files do not look like
- * growth. Rows are taken to stay as they are.
+ * When history, rows and logs will have filled a disk, if they go on growing. History goes by its
+ * files' own dates, so it needs no memory, and a refill or another program's files do not look like
+ * growth.
  */
 final class DiskForecast {
   private static final long DAY = TimeUnit.DAYS.toMicros(1);
@@ -32,11 +32,12 @@ final class DiskForecast {
    * Null if the disk lasts for a year, or nothing can be said yet.
    *
    * @param files of all the node's replicas
+   * @param others the growth of their logs and rows
    * @param freeBytes until writes are refused
    */
   static @Nullable Long secondsUntilFull(
       List<Part> files,
-      List<LogGrowth.Outlook> logs,
+      List<LogGrowth.Outlook> others,
       long freeBytes,
       Duration retention,
       long nowMicros) {
@@ -45,11 +46,11 @@ final class DiskForecast {
     for (int day = 0; day < DAYS_AHEAD; day++) {
       long low = day * DAY_SECONDS;
       long high = low + DAY_SECONDS;
-      if (before + history[day] + logsAfter(logs, high) > freeBytes) {
+      if (before + history[day] + growthAfter(others, high) > freeBytes) {
         while (high - low > 1) {
           long middle = (low + high) / 2;
           double today = history[day] * (middle % DAY_SECONDS) / DAY_SECONDS;
-          if (before + today + logsAfter(logs, middle) > freeBytes) {
+          if (before + today + growthAfter(others, middle) > freeBytes) {
             high = middle;
           } else {
             low = middle;
@@ -62,10 +63,10 @@ final class DiskForecast {
     return null;
   }
 
-  private static double logsAfter(List<LogGrowth.Outlook> logs, long seconds) {
+  private static double growthAfter(List<LogGrowth.Outlook> others, long seconds) {
     double bytes = 0;
-    for (LogGrowth.Outlook log : logs) {
-      bytes += log.after((double) seconds);
+    for (LogGrowth.Outlook other : others) {
+      bytes += other.after((double) seconds);
     }
     return bytes;
   }

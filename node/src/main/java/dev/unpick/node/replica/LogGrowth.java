@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * How much more of the disk one replica's log and snapshots can take, and how fast they do. Any
- * thread may use it.
+ * How much more of the disk one replica's log and snapshots can take, and how fast they and its
+ * rows do. Any thread may use it.
  */
 final class LogGrowth {
   /**
@@ -23,23 +23,25 @@ final class LogGrowth {
   /** A start replays the log in a burst. */
   private static final Duration SHORTEST_BASIS = Duration.ofMinutes(1);
 
-  /** It grows evenly until it has taken its room. */
-  record Outlook(long roomBytes, double bytesPerSecond) {
-    static final Outlook NONE = new Outlook(0, 0);
+  /** The log grows evenly until it has taken its room, and the rows go on growing. */
+  record Outlook(long roomBytes, double bytesPerSecond, double rowBytesPerSecond) {
+    static final Outlook NONE = new Outlook(0, 0, 0);
 
     double after(double seconds) {
-      return Math.min((double) roomBytes, bytesPerSecond * seconds);
+      return Math.min((double) roomBytes, bytesPerSecond * seconds) + rowBytesPerSecond * seconds;
     }
   }
 
   private final File folder;
+  private final RowGrowth rows;
   private final long snapshotBytes;
   private final long startedNanos;
   private volatile long storedBytes;
   private final LongAdder appliedBytes = new LongAdder();
   private final LongAdder countedBytes = new LongAdder();
 
-  LogGrowth(Path folder, long snapshotBytes, long nowNanos) {
+  LogGrowth(Path folder, long snapshotBytes, RowGrowth rows, long nowNanos) {
+    this.rows = rows;
     this.folder = folder.toFile();
     this.snapshotBytes = snapshotBytes;
     startedNanos = nowNanos;
@@ -69,6 +71,7 @@ final class LogGrowth {
   void measure() {
     File[] files = folder.listFiles();
     storedBytes = files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
+    rows.measure(System.nanoTime());
   }
 
   Outlook outlook(long nowNanos) {
@@ -79,6 +82,8 @@ final class LogGrowth {
     double betweenSnapshots = (double) snapshotBytes * appliedBytes() / countedBytes.sum();
     long most = (long) (SNAPSHOTS_WORTH * betweenSnapshots) + WHOLE_FILES_BYTES;
     return new Outlook(
-        Math.max(0, most - storedBytes), (double) appliedBytes() * 1e9 / (double) nanos);
+        Math.max(0, most - storedBytes),
+        (double) appliedBytes() * 1e9 / (double) nanos,
+        rows.bytesPerSecond());
   }
 }

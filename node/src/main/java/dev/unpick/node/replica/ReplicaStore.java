@@ -99,6 +99,17 @@ final class ReplicaStore implements AutoCloseable {
     return open == null ? null : open.latestCheckpoint();
   }
 
+  /** Of its tables, as of the last snapshot. Any thread may ask. */
+  long rowBytes() {
+    Checkpoint last = snapshot;
+    return last == null
+        ? 0
+        : last.files().stream()
+            .filter(file -> file.name().endsWith(".sst"))
+            .mapToLong(Checkpoint.File::bytes)
+            .sum();
+  }
+
   /** Any thread may ask. */
   List<Part> historyFiles() {
     DiskStore open = store;

@@ -160,7 +160,7 @@ public final class TopologyAgent implements AutoCloseable {
       }
       LockSupport.parkNanos(TopologyController.BUSY_ROUND.toNanos());
     }
-    local.compared();
+    local.stopAsking();
   }
 
   private void announce() {

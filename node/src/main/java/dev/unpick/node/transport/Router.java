@@ -7,6 +7,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
@@ -17,11 +18,13 @@ import dev.unpick.replication.link.Links;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -86,10 +89,18 @@ public final class Router implements Links.Service {
   private static boolean isRepeatable(Command command) {
     return switch (command) {
       case Command.Invoke invoke when invoke.posting() != null -> false;
-      case Command.Invoke invoke when invoke.query() -> true;
-      case Command.Write write -> !write.idempotencyKey().isEmpty();
-      case Command.Get _, Command.CheckReceipt _, Command.Vouch _, Query _ -> true;
+      case Command.Write _, Command.Get _, Command.CheckReceipt _, Command.Vouch _, Query _ -> true;
       default -> false;
+    };
+  }
+
+  /** With a key, a write can go to the next leader although the last may have taken it. */
+  private static Command withKey(Command command) {
+    return switch (command) {
+      case Command.Invoke invoke when invoke.query() || invoke.posting() != null -> command;
+      case Command.Write write when write.idempotencyKey().isEmpty() ->
+          write.keyed(DatedKeys.of(Instant.now(), UUID.randomUUID().toString()));
+      default -> command;
     };
   }
 
@@ -166,7 +177,7 @@ public final class Router implements Links.Service {
           refuse(commands, Problem.OVERLOADED, "Too many commands are on their way to the leader"));
     }
     count.addAndGet(commands.size());
-    var trip = new Trip(new Forward(group, List.copyOf(commands)));
+    var trip = new Trip(new Forward(group, commands.stream().map(Router::withKey).toList()));
     workers.execute(trip::attempt);
     return trip.result.whenComplete((_, _) -> count.addAndGet(-commands.size()));
   }

@@ -3,12 +3,11 @@ package dev.unpick.node.upgrade;
 import dev.unpick.core.Settings;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
+import dev.unpick.core.topology.NodeReport;
 import dev.unpick.core.upgrade.Machines;
 import dev.unpick.core.upgrade.Upgrade;
-import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.store.Batch;
-import java.io.File;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
@@ -23,6 +22,7 @@ import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.RocksLibrary;
 import dev.unpick.storage.StoreOptions;
 import dev.unpick.storage.file.Folders;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,7 +85,12 @@ public final class BuildCheck {
 
   /** Converts a copy of a store, and opens a leader's machine on it. */
   private static void lead(
-      int group, Catalog catalog, String cluster, Path checkpoint, Path trial, ConversionRoom room) {
+      int group,
+      Catalog catalog,
+      String cluster,
+      Path checkpoint,
+      Path trial,
+      ConversionRoom room) {
     try {
       DiskStore.install(Checkpoint.read(checkpoint), trial);
       try (DiskStore store = DiskStore.open(trial, StoreOptions.DEFAULT)) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,7 +56,7 @@ final class DiskForecastTest {
     try (var file = new RandomAccessFile(folder.resolve("segment").toFile(), "rw")) {
       file.setLength(8 * MIB);
     }
-    var growth = new LogGrowth(folder, 4 * MIB, 0);
+    var growth = new LogGrowth(folder, 4 * MIB, new RowGrowth(() -> 0, 0), 0);
     long applied = Math.round(mibPerMinute * MIB * 1000);
     growth.applied(applied, applied);
     growth.measure();
@@ -70,6 +71,35 @@ final class DiskForecastTest {
     } else {
       assertThat(found).as(story).isCloseTo(seconds, withinPercentage(1));
     }
+  }
+
+  /** History is level in each, and 10,000 bytes are free. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "rows that keep growing fill it,  4, 1000, 0,      0,      10",
+    "also beside a repair's drafts,   4, 1000, 0,      500000, 10",
+    "two days say too little,         2, 1000, 0,      0,",
+    "a refill is no growth,           4, 0,    900000, 0,",
+  })
+  void rowsCountToo(String story, int days, long daily, long refill, long drafts, Long expected) {
+    var size = new AtomicLong();
+    var growth = new RowGrowth(size::get, 0);
+    for (long hour = 1; hour <= 24L * days; hour++) {
+      size.set(daily * hour / 24 + (hour > 60 ? refill : 0) + (hour % 24 == 12 ? drafts : 0));
+      growth.measure(TimeUnit.HOURS.toNanos(hour));
+    }
+
+    Long seconds =
+        DiskForecast.secondsUntilFull(
+            history(768, 100),
+            List.of(new LogGrowth.Outlook(0, 0, growth.bytesPerSecond())),
+            10_000,
+            Duration.ofDays(30),
+            NOW);
+
+    assertThat(seconds == null ? null : Math.round(seconds / 86_400.0))
+        .as(story)
+        .isEqualTo(expected);
   }
 
   private static List<Part> history(int hours, long lately) {

@@ -19,6 +19,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 /** The leader freezes when it gets a command, and another node takes over. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RouterTest {
+  private final List<String> keysSeen = new CopyOnWriteArrayList<>();
   private final Map<String, Address> addresses =
       Map.of("door", address(), "old", address(), "new", address());
 
@@ -41,8 +43,19 @@ class RouterTest {
   }
 
   @Test
-  void oneWithoutAKeyIsNotRepeated() throws IOException {
-    assertThat(forward("", new Reply.Accepted()).toString()).contains("may still take effect");
+  void oneWithoutAKeyIsGivenOne_soBothLeadersTakeItForTheSameWrite() throws IOException {
+    assertThat(forward("", new Reply.Accepted())).isEqualTo(new Reply.Accepted());
+    assertThat(forward("", new Reply.Accepted())).isEqualTo(new Reply.Accepted());
+
+    String first = keysSeen.getFirst();
+    String second = keysSeen.getLast();
+    assertThat(keysSeen).containsExactly(first, first, second, second).doesNotContain("");
+    assertThat(first).isNotEqualTo(second);
+  }
+
+  private void noteKey(byte[] request) {
+    var forward = Json.read(new String(request, StandardCharsets.UTF_8), Router.Forward.class);
+    keysSeen.add(((Command.Write) forward.commands().getFirst()).idempotencyKey());
   }
 
   private Reply forward(String key, Reply ofTheNext) throws IOException {
@@ -54,11 +67,17 @@ class RouterTest {
         Links next = open("new")) {
       old.serve(
           Lane.COMMANDS,
-          (_, _, _) -> {
+          (_, request, _) -> {
+            noteKey(request);
             door.takePulses();
             thaw.join();
           });
-      next.serve(Lane.COMMANDS, (_, _, respond) -> respond.accept(answer));
+      next.serve(
+          Lane.COMMANDS,
+          (_, request, respond) -> {
+            noteKey(request);
+            respond.accept(answer);
+          });
       var leaders = new Leaders("door", _ -> List.of("old", "new"), _ -> null, _ -> {});
       var router = new Router(new Detours(door), leaders, ForkJoinPool.commonPool());
       var write = new Command.Invoke(Caller.of("ann"), key, "pay", "{}", List.of());

@@ -65,7 +65,8 @@ final class Segment implements Closeable {
     this.reader = new RandomAccessFile(path.toFile(), "r");
     this.fileBytes = writer.size();
     try (var in =
-        new DataInputStream(new BufferedInputStream(new FileInputStream(path.toFile()), SMALL_APPEND_BYTES))) {
+        new DataInputStream(
+            new BufferedInputStream(new FileInputStream(path.toFile()), SMALL_APPEND_BYTES))) {
       for (byte[] payload; (payload = read(in, nextIndex(), fileBytes - bytes())) != null; ) {
         add(payload.length);
         found.accept(payload);

@@ -176,7 +176,9 @@ final class ErasureOrders {
         throw new Refusal(Problem.NOT_FOUND, "There is no service %.63s".formatted(names[0]));
       }
       if (Attached.is(service.service())) {
-        check(names.length == 2 && !names[1].isEmpty(), "%s is a database: name a table, as %<s.TABLE".formatted(names[0]));
+        check(
+            names.length == 2 && !names[1].isEmpty(),
+            "%s is a database: name a table, as %<s.TABLE".formatted(names[0]));
         parts
             .computeIfAbsent(
                 service.firstPartition(), _ -> new Part(stamp, new ArrayList<>(), keys, until))

@@ -4,28 +4,28 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.unpick.core.attach.ExpiringTables;
-import dev.unpick.core.attach.WrongValues;
-import dev.unpick.core.state.Staging;
 import dev.unpick.core.DiskRoom;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
-import dev.unpick.model.store.Batch;
+import dev.unpick.core.attach.ExpiringTables;
+import dev.unpick.core.attach.WrongValues;
+import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
-import dev.unpick.model.Json;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.attach.RowName;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class ReplacedRowsTest {
