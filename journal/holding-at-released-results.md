@@ -27,7 +27,7 @@ A random test of ten orders for each of 500 seeds compared each hold with the ca
 ## Cost
 
 - A repair that follows a withheld revocation can leave an action in doubt at the revoked value, if that is what its receiver still has. It is an ordinary `now-rejected`, as if the revocation had come second.
-- One seed in 500 held at an older payment than the receiver's last. A withheld revision had been replaced, brought back by a third repair, and then approved. `keep` would go back to the older amount, which had been paid and approved before. Following that needs a second baseline, and we left it.
+- One seed in 500 held at an older payment than the receiver's last. A withheld revision had been replaced, brought back by a third repair, and then approved. `keep` would go back to the older amount, which had been paid and approved before. Following that needs a second baseline, which [came later](bugs/K414-held-at-an-older-payment.md).
 - Approving a withheld repair has the open plans drafted again, and also a repair that has its turn and has published nothing.
 
 ## Verify

@@ -6,7 +6,7 @@ import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -60,16 +60,27 @@ final class Released {
 
   /**
    * Whether a withheld repair has a part in how the last of some revisions differs from what was
-   * allowed: in its outside effects if those differ, and otherwise in any result.
+   * allowed: in its outside effects if those differ, and otherwise in any result. A change that has
+   * been changed back has no part.
    */
   private static boolean waits(List<Revision> since, Run allowed, List<Long> withheld) {
-    Predicate<Revision> differs =
+    BiPredicate<Run, Run> same =
         since.getLast().run().effects().equals(allowed.effects())
-            ? it -> !Runs.sameResults(it.run(), allowed)
-            : it -> !it.run().effects().equals(allowed.effects());
-    return since.reversed().stream()
-        .takeWhile(differs)
-        .anyMatch(it -> withheld.contains(it.repair()));
+            ? Runs::sameResults
+            : (one, other) -> one.effects().equals(other.effects());
+    int at = since.size() - 1;
+    while (at >= 0 && !same.test(since.get(at).run(), allowed)) {
+      Revision revision = since.get(at);
+      if (withheld.contains(revision.repair())) {
+        return true;
+      }
+      at =
+          IntStream.range(0, at)
+              .filter(earlier -> same.test(since.get(earlier).run(), revision.run()))
+              .max()
+              .orElse(at - 1);
+    }
+    return false;
   }
 
   /** The revision whose results a hold keeps. One that was held when it was undone comes back. */

@@ -141,12 +141,25 @@ final class WithheldResultsTest {
     assertThat(depot.owed()).isEqualTo(13);
   }
 
+  /** K414. The outbox drops the change that was taken back, and sends the one before it. */
+  @Test
+  void soDoesOneThatAWithheldChangeHadReplacedForAWhile() {
+    RepairView first = depot.withhold(() -> depot.reinstatement("greedy"));
+    depot.withhold(() -> depot.reinstatement("temp"));
+    depot.approve(depot.revocation("temp"));
+    depot.approve(first);
+    assertThat(paid()).isEqualTo(21);
+
+    depot.approve(depot.reinstatement("refused"));
+
+    assertThatItIsHeldAt(21);
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void underRandomOrdersItIsHeldOnlyAtWhatHasBeenPaid(int seed) {
     var dice = new Random(seed);
     var revoked = new HashSet<>(AGENTS);
-    var balances = new HashSet<>(Set.of(paid()));
     for (int step = 0; step < 10; step++) {
       List<RepairView> waiting =
           unpick.repairs().stream()
@@ -163,9 +176,8 @@ final class WithheldResultsTest {
         default -> stop(one, revoked);
       }
       unpick.release();
-      balances.add(paid());
       if (unpick.revised().values().stream().anyMatch(it -> it.standing().isHeld())) {
-        assertThat(depot.owed()).as("held, after step %d", step).isIn(balances);
+        assertThat(depot.owed()).as("held, after step %d", step).isEqualTo(paid());
       }
     }
   }
