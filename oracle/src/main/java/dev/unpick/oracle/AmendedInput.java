@@ -5,36 +5,55 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
 import dev.unpick.model.history.Changes;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an amendment makes of an input. */
 final class AmendedInput {
   private AmendedInput() {}
 
-  /** The changes to one list's items add up, whichever of them are in force. */
-  static String of(String offered, List<String> edits) {
-    JsonNode input = Json.read(offered, JsonNode.class);
-    var byModel = Changes.Changed.of(offered);
-    for (String edit : edits) {
-      JsonNode changes = Json.read(edit, JsonNode.class);
-      boolean meetsOthers = changes.findValue("bare") != null || !input.equals(byModel.bare());
-      byModel = byModel.with(edit);
-      input = changed(input, changes);
-      // Only the model's own rule says which item it is that other amendments have changed.
-      input = meetsOthers && hasLostAnItem(input) ? byModel.value().deepCopy() : input;
+  /**
+   * An input under some amendments.
+   *
+   * @param bare without the plain values that they have set, since those may be taken back
+   */
+  private record Input(JsonNode value, JsonNode bare) {
+    Input at(String name) {
+      return new Input(value.path(name), bare.path(name));
     }
-    return Json.write(input);
+
+    Input at(int place) {
+      return new Input(value.path(place), bare.path(place));
+    }
   }
 
-  private static boolean hasLostAnItem(JsonNode input) {
-    return isNoList(input) || input.valueStream().anyMatch(AmendedInput::hasLostAnItem);
+  /** The changes to one list's items add up, whichever of them are in force. */
+  static String of(String offered, List<String> edits) {
+    var byEngine = new ArrayList<JsonNode>();
+    var changed = Changes.Changed.of(offered);
+    for (String edit : edits) {
+      changed = changed.with(edit);
+      byEngine.add(changed.value().deepCopy());
+    }
+    return of(offered, edits, byEngine);
+  }
+
+  /**
+   * @param claims what the engine makes of it after each edit. They only choose among the results
+   *     that {@link ListItems} allows
+   */
+  static String of(String offered, List<String> edits, List<JsonNode> claims) {
+    JsonNode first = Json.read(offered, JsonNode.class);
+    var input = new Input(first, first);
+    for (int at = 0; at < edits.size(); at++) {
+      input = changed(input, Json.read(edits.get(at), JsonNode.class), claims.get(at));
+    }
+    return Json.write(input.value);
   }
 
   private static boolean isNoList(JsonNode node) {
@@ -74,101 +93,89 @@ final class AmendedInput {
   }
 
   private static boolean took(JsonNode is, JsonNode given, int place, JsonNode change) {
-    return mayHaveBeenGuessed(changed(is.get(place).deepCopy(), change), given.get(place));
+    return mayHaveBeenGuessed(
+        changed(new Input(is.get(place), is.get(place)), change, given.get(place)).value,
+        given.get(place));
   }
 
   private static boolean anyPlace(JsonNode list, IntPredicate test) {
     return IntStream.range(0, list.size()).anyMatch(test);
   }
 
-  /** The changes by their items' present places. Null unless each is unique, and as it was. */
-  private static @Nullable JsonNode following(JsonNode changes, JsonNode is) {
-    List<JsonNode> before = changes.get("was").valueStream().toList();
-    List<JsonNode> now = is.valueStream().toList();
-    ObjectNode moved = ((ObjectNode) changes).objectNode();
-    for (int place = 0; place < before.size(); place++) {
-      JsonNode change = changes.get(Integer.toString(place));
-      JsonNode item = before.get(place);
-      if (change != null
-          && Collections.frequency(before, item) == 1
-          && Collections.frequency(now, item) == 1) {
-        moved.set(Integer.toString(now.indexOf(item)), change);
+  /** It alters none of its arguments. */
+  private static Input changed(Input old, JsonNode changes, JsonNode claim) {
+    if (old.value.isObject() && changes.isObject()) {
+      ObjectNode value = old.value.deepCopy();
+      ObjectNode bare = old.bare.deepCopy();
+      for (var change : changes.properties()) {
+        String name = change.getKey();
+        Input member = changed(old.at(name), change.getValue(), claim.path(name));
+        value.set(name, member.value);
+        if (!member.bare.isMissingNode()) {
+          bare.set(name, member.bare);
+        }
       }
+      return new Input(value, bare);
     }
-    return !moved.isEmpty() && moved.size() == withoutLists(changes).size() ? moved : null;
+    if (old.value.isArray() && (changes.path("was").isArray() || namesItems(changes, old.value))) {
+      return changedItems(old, changes, claim);
+    }
+    return new Input(
+        changes, changes.isContainerNode() || old.bare.isContainerNode() ? changes : old.bare);
   }
 
-  private static JsonNode withoutLists(JsonNode changes) {
-    return ((ObjectNode) changes.deepCopy()).without(List.of("was", "bare"));
+  private static boolean namesItems(JsonNode changes, JsonNode list) {
+    return !changes.properties().isEmpty() && changes.size() == placesIn(changes, list).size();
   }
 
-  private static boolean mayHaveMoved(JsonNode was, JsonNode is) {
-    return was.size() != is.size()
-        || IntStream.range(0, was.size())
-            .anyMatch(
-                place ->
-                    !was.get(place).equals(is.get(place))
-                        && is.valueStream().anyMatch(was.get(place)::equals));
-  }
-
-  /** Another item may have taken the place of one that is amended. */
-  private static boolean anyItemDiffers(JsonNode changes, JsonNode is) {
-    return IntStream.range(0, is.size())
+  private static List<Integer> placesIn(JsonNode changes, JsonNode list) {
+    return IntStream.range(0, list.size())
         .filter(place -> changes.has(Integer.toString(place)))
-        .anyMatch(place -> !is.get(place).equals(changes.get("was").get(place)));
+        .boxed()
+        .toList();
   }
 
-  /** Whether an amended item has gone: none has only its values and those of the change. */
-  private static boolean anyItemHasGone(JsonNode changes, JsonNode is) {
-    JsonNode was = changes.get("was");
-    for (int place = 0; place < was.size(); place++) {
-      JsonNode item = was.get(place);
+  private static Input changedItems(Input old, JsonNode changes, JsonNode claim) {
+    JsonNode was = changes.has("was") ? changes.get("was") : old.value;
+    List<Integer> places = placesIn(changes, was);
+    List<ListItems> views =
+        List.of(
+            new ListItems(was, old.value),
+            new ListItems(changes.has("bare") ? changes.get("bare") : was, old.bare));
+    // That is no list, so no handler takes it and a person is asked.
+    JsonNode noList = ((ObjectNode) changes.deepCopy()).set("is", old.value);
+    var asked = new Input(noList, noList);
+    if (isNoList(claim)
+        && views.stream().noneMatch(it -> places.stream().allMatch(it::isCertain))) {
+      return asked;
+    }
+    List<Input> allowed =
+        views.stream()
+            .map(view -> changedItems(old, changes, view, claim))
+            .filter(Objects::nonNull)
+            .toList();
+    return allowed.stream()
+        .filter(it -> it.value.equals(claim))
+        .findFirst()
+        .orElse(allowed.isEmpty() ? asked : allowed.getFirst());
+  }
+
+  /** Null unless each change has one item of its own to go to. */
+  private static @Nullable Input changedItems(
+      Input old, JsonNode changes, ListItems items, JsonNode claim) {
+    ArrayNode value = old.value.deepCopy();
+    ArrayNode bare = old.bare.deepCopy();
+    var taken = new HashSet<Integer>();
+    for (int place : placesIn(changes, items.was())) {
       JsonNode change = changes.get(Integer.toString(place));
-      if (change != null && is.valueStream().noneMatch(other -> agree(item, other, change))) {
-        return true;
+      Integer now = items.placeOf(place, change);
+      if (now == null || !taken.add(now)) {
+        return null;
       }
+      Input item = changed(old.at(now), change, claim.path(now));
+      value.set(now, item.value);
+      bare.set(now, item.bare);
     }
-    return false;
-  }
-
-  private static boolean agree(JsonNode item, JsonNode other, JsonNode change) {
-    if (!item.isObject() || !other.isObject()) {
-      return item.equals(other)
-          || (!change.isMissingNode() && change.equals(other))
-          || (item.isArray() && other.isArray() && change.isObject());
-    }
-    return Stream.concat(item.properties().stream(), other.properties().stream())
-        .map(Map.Entry::getKey)
-        .allMatch(name -> agree(item.path(name), other.path(name), change.path(name)));
-  }
-
-  private static JsonNode changed(JsonNode old, JsonNode changes) {
-    if (!changes.isObject() || !old.isContainerNode() || (old.isArray() && changes.isEmpty())) {
-      return changes;
-    }
-    if (old.isArray() && changes.has("was")) {
-      if (anyItemHasGone(changes, old)) {
-        // That is no list, so no handler takes it and a person is asked.
-        return ((ObjectNode) changes.deepCopy()).set("is", old);
-      }
-      if (mayHaveMoved(changes.get("was"), old) || anyItemDiffers(changes, old)) {
-        // Only the model's own rule says where an item is that has also changed.
-        JsonNode moved = following(changes, old);
-        return moved == null ? Changes.merge(old, changes) : changed(old, moved);
-      }
-      return changed(old, withoutLists(changes));
-    }
-    for (var change : changes.properties()) {
-      if (old instanceof ObjectNode members) {
-        members.set(change.getKey(), changed(old.path(change.getKey()), change.getValue()));
-      } else if (change.getKey().matches("[0-9]{1,9}")
-          && old.has(Integer.parseInt(change.getKey()))) {
-        int place = Integer.parseInt(change.getKey());
-        ((ArrayNode) old).set(place, changed(old.get(place), change.getValue()));
-      } else {
-        return changes;
-      }
-    }
-    return old;
+    return new Input(value, bare);
   }
 }

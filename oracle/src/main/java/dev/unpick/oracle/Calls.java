@@ -213,6 +213,7 @@ final class Calls {
                   erasures.place(
                       service.partitionOf(call.key()),
                       call.key(),
+                      parent.rootEra(),
                       ran,
                       it -> parent.position().child(index, call.identity(), it)),
                   parent.wallMicros(),

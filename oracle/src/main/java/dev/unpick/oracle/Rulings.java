@@ -267,6 +267,15 @@ final class Rulings {
         scratch);
   }
 
+  /** When a repair was ordered, or 0 if it is not known. */
+  long orderedMicros(long repair) {
+    return repairs.stream()
+        .filter(it -> it.id() == repair)
+        .mapToLong(RepairView::createdMicros)
+        .findAny()
+        .orElse(0);
+  }
+
   /** A repair's place among those that are done, from 1, or 0 if it is not done. */
   long order(long repair) {
     return orders.getOrDefault(repair, 0L);

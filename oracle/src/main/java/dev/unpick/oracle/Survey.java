@@ -26,7 +26,7 @@ record Survey(
       Executor readers) {
     var watched = new Watched(scratch, windowActions, histories);
     var exemptions = new Exemptions(catalog, histories, unfinished, scratch);
-    var erasures = new Erasures();
+    var erasures = new Erasures(histories.fromClock() > 0);
     Feed.onEach(
         histories.stores(),
         readers,

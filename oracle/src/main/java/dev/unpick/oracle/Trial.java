@@ -48,6 +48,7 @@ final class Trial {
             && standing.run().isDone()
             && !standing.run().input().equals(ordered)
             && ordered.contains("\"is\":[")
+            && world.erasures.mayPrecedeEras(rulings.orderedMicros(standing.repair()))
             && AmendedInput.mayHaveBeenGuessed(
                 Json.treeOrText(ordered), Json.treeOrText(standing.run().input()));
     input = isInputGuessed ? standing.run().input() : ordered;

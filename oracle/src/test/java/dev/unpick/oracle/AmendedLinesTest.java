@@ -1,11 +1,21 @@
 package dev.unpick.oracle;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Changes;
+import dev.unpick.model.history.Era;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.MemoryStore;
+import dev.unpick.model.store.Store;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -14,9 +24,12 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Operators amend single lines of an invoice. */
 final class AmendedLinesTest {
@@ -92,6 +105,55 @@ final class AmendedLinesTest {
 
   private static Invoice invoice(long price, long count) {
     return new Invoice("ann", List.of(new Line(price, count)));
+  }
+
+  /** A request with an era shows that release 0.7.0 was gone when the repair was ordered. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAnEarlierReleasesRepairMayHaveGuessed(boolean isUpgraded) {
+    if (isUpgraded) {
+      unpick.as("clerk").insert(BILLS, "bob", Map.of());
+    }
+    var lines = Map.of("lines", List.of(new Line(7, 1)));
+    long whole = unpick.amend(Amendment.replace(bill, Json.MAPPER.valueToTree(lines))).id();
+    amend("count", 2);
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), whole)));
+    assertThat(unpick.decisions()).hasSize(1);
+
+    var stores =
+        unpick.cluster().partitions().stream()
+            .map(it -> it.number() == bill.partition() ? withAGuess(it) : it.store())
+            .toList();
+    Report report = Oracle.of(unpick.cluster().catalog(), stores, unpick.repairs()).check();
+    assertThat(report.missingDecisions()).isEqualTo(isUpgraded ? 1 : 0);
+  }
+
+  /** The bill is from before eras, and its last repair gave the count to the line that is there. */
+  private Store withAGuess(Group partition) {
+    var store = new MemoryStore();
+    for (Batch it : partition.log()) {
+      var records = it.records().stream().map(this::withoutTheBillsEra).toList();
+      store.apply(
+          new Batch(it.id(), it.follows(), it.puts(), it.clears(), records, 0, it.slicing()));
+    }
+    Revised real = requireNonNull(unpick.revised().get(bill));
+    var revisions = new ArrayList<>(real.revisions());
+    Revision last = revisions.removeLast();
+    Run first = real.action().run();
+    Run guessed = first.withReads(Json.write(invoice(100, 2)), first.reads());
+    revisions.add(last.with(guessed).withDoubt(null));
+    Forgery.replace(store, new Revised(real.action().in(Era.UNRECORDED), revisions, null));
+    return store;
+  }
+
+  private Batch.Append withoutTheBillsEra(Batch.Append record) {
+    Action action = HistoryCodec.ACTION.decode(record.bytes());
+    return action.position().equals(bill.position())
+        ? new Batch.Append(
+            record.clock(),
+            HistoryCodec.ACTION.encode(action.in(Era.UNRECORDED)),
+            record.postings())
+        : record;
   }
 
   private long amend(String member, long value) {

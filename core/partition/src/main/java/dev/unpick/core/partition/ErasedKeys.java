@@ -423,6 +423,10 @@ public final class ErasedKeys {
    * its key lies between that and its request, it is returned as {@linkplain Action#erased erased}.
    */
   public Action placed(Action action) {
+    if (action.isErasure() && !isAttached) {
+      // History then tells which requests came before it, without the mark.
+      return action.in(Era.after(requireNonNull(marks.get(action.key())).stamps().getLast()));
+    }
     if (action.origin().cause() == null) {
       // A database's transaction has run before its position here, and comes with its era.
       return isAttached ? action : action.in(eraOf(action));
