@@ -40,7 +40,7 @@ If the last log is damaged and no head covers it, a restore to the latest time r
 
 **A wrong guess.** We put checksums into the names of snapshots' files, in case two leaders uploaded one name. The test passed without that, since the names already have a UUID, and we took it out.
 
-**Left.** Rot in a snapshot's file is found within a day, and in log beyond the 16 MiB only by `backup check`. `status` lists those times meanwhile.
+**Left.** Rot in a snapshot's file is found within a day, and in log beyond the 16 MiB only by `backup check`. `status` lists those times meanwhile. [All is now read once a day](bugs/K402-listed-times-that-have-rotted.md).
 A restarted node could repeat a log's key, if time and both sizes were equal. The audit would then find the hole.
 
 **Tests.** `LateUploadsTest`, `DamagedObjectsTest` and `S3UploadsTest`. They failed first, but for the cases of deleted objects and of the first byte of all logs at once.

@@ -1,5 +1,7 @@
 package dev.unpick.backup;
 
+import java.util.function.LongPredicate;
+
 import static dev.unpick.backup.ObjectKeys.HOUR_MICROS;
 import static dev.unpick.backup.ObjectKeys.number;
 import static dev.unpick.backup.ObjectKeys.rest;
@@ -285,6 +287,13 @@ public final class Incarnation {
         .map(this::logsIn);
   }
 
+  /** The logs of the hours whose first microsecond passes a test. */
+  Stream<LogFile> hoursWhere(LongPredicate start) {
+    return list(keys.in("log")).stream()
+        .filter(hour -> start.test(number(hour, 0) * HOUR_MICROS))
+        .flatMap(hour -> logsIn(hour).stream());
+  }
+
   private List<LogFile> logsIn(String hour) {
     return logsNamedIn(keys.in("log", hour));
   }
@@ -326,12 +335,15 @@ public final class Incarnation {
         .toList();
   }
 
+  List<Integer> groupsWithBases() {
+    return list(keys.in("bases")).stream().map(Integer::valueOf).toList();
+  }
+
   /** Of its oldest base or log. */
   long oldestTime() {
     return LongStream.concat(
             logsFrom(0).limit(1).mapToLong(LogFile::time),
-            list(keys.in("bases")).stream()
-                .flatMap(group -> bases(Integer.parseInt(group)).stream())
+            groupsWithBases().stream().flatMap(group -> bases(group).stream())
                 .mapToLong(Base.Id::time))
         .min()
         .orElse(Long.MAX_VALUE);

@@ -62,6 +62,7 @@ public final class Shipper {
 
   private int knownGroups;
   private boolean placeIsTaken;
+  private boolean isOnlyClaimed;
 
   /** While the store has this node's last file, it is the store that the rest here describes. */
   private @Nullable LogFile lastLog;
@@ -114,6 +115,7 @@ public final class Shipper {
       return false;
     }
     placeIsTaken = !backup.claim(brief.origin);
+    isOnlyClaimed = placeIsTaken && backup.incarnations().findAny().isEmpty();
     if (placeIsTaken) {
       forget();
       return false;
@@ -265,7 +267,9 @@ public final class Shipper {
   public Optional<String> problem() {
     if (placeIsTaken) {
       return Optional.of(
-          "It holds the data of another cluster. Restore from it, or back up to an empty place");
+          isOnlyClaimed
+              ? "It is claimed by another cluster, which has uploaded nothing. If that cluster is gone, delete `owner` and `claimants` there"
+              : "It holds the data of another cluster. Restore from it, or back up to an empty place");
     }
     return shipments.values().stream().flatMap(it -> it.problem().stream()).findFirst();
   }

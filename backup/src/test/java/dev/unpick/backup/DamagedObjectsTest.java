@@ -1,5 +1,15 @@
 package dev.unpick.backup;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
+import java.util.concurrent.TimeUnit;
+
+import java.util.ArrayList;
+
+import dev.unpick.storage.file.Folders;
+
+import dev.unpick.backup.objects.BackupException;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -83,6 +93,61 @@ class DamagedObjectsTest {
     }
 
     restartsAndMends();
+  }
+
+  /** K402. The audit reads no snapshot's file, and of a busy hour's log only the end. */
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "stores"})
+  void aDayAfterAnEarlierObjectHasRottedEveryListedTimeRestores(String kind) throws IOException {
+    var times = new ArrayList<Long>();
+    List<Path> earlier = List.of();
+    for (int hour = 0; hour < 4; hour++) {
+      earlier = hour == 2 ? filesIn(kind) : earlier;
+      cluster.pass(Duration.ofHours(1));
+      times.add(cluster.work());
+      times.add(cluster.work());
+    }
+    int refusals = 0;
+
+    for (Path file : earlier) {
+      byte[] sound = Files.readAllBytes(file);
+      List<Path> gaps = filesIn("gaps");
+      Damage.FIRST_BYTE.strike(file);
+      boolean isRefused = !times.stream().allMatch(this::isSound);
+      // The audit reads every index, and the leaders their latest snapshots.
+      if (isRefused && isSound(times.getLast()) && !file.toString().matches(".*/\\d+-0-\\d+-.")) {
+        refusals++;
+        readBackForADay();
+        assertThat(times.stream().filter(this::isListed))
+            .as("%s", file)
+            .contains(times.getLast())
+            .allMatch(this::isSound);
+      }
+      Files.write(file, sound);
+      filesIn("gaps").stream().filter(it -> !gaps.contains(it)).forEach(Folders::delete);
+    }
+
+    assertThat(refusals).isPositive();
+    readBackForADay();
+    assertThat(times).allMatch(this::isListed);
+  }
+
+  private void readBackForADay() {
+    long step = TimeUnit.HOURS.toMicros(3);
+    for (long from = cluster.now; from < cluster.now + 8 * step; from += step) {
+      for (int node = 0; node < 2; node++) {
+        new ReadBack(cluster.incarnation, node, 2).run(from, from + step);
+      }
+    }
+  }
+
+  private boolean isListed(long time) {
+    return cluster.incarnation.windows().stream().anyMatch(it -> it.contains(time));
+  }
+
+  private boolean isSound(long time) {
+    return BackupException.ifSound(() -> cluster.backup.cutAt(Window.instant(time)).check())
+        .isPresent();
   }
 
   @Test

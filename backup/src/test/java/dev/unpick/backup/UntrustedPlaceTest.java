@@ -66,6 +66,22 @@ class UntrustedPlaceTest {
     }
   }
 
+  /** K448. */
+  @Test
+  void aClusterThatDiedInsideItsClaimIsNamed_andWhatToDoAboutItWorks() throws IOException {
+    var place = new WatchedStore(folder.resolve("empty"));
+    place.put("claimants/1-dead", new byte[0]);
+    try (var next = new FakeCluster(folder.resolve("next"), place, Incarnation.FIRST)) {
+      next.work();
+      assertThat(next.ship(0)).get().asString().contains("has uploaded nothing", "`claimants`");
+
+      Folders.delete(place.root.resolve("claimants"));
+      long written = next.work();
+
+      assertThat(next.backup.latestCut().micros()).isGreaterThanOrEqualTo(written);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void oneOfTwoWinsAClaim(int step) {

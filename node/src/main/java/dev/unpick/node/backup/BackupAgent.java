@@ -1,5 +1,11 @@
 package dev.unpick.node.backup;
 
+import static java.time.temporal.ChronoUnit.MICROS;
+
+import dev.unpick.backup.ReadBack;
+
+import java.time.Instant;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
@@ -77,7 +83,7 @@ public final class BackupAgent implements AutoCloseable {
   private final ScheduledExecutorService rounds =
       Executors.newSingleThreadScheduledExecutor(threads("backup"));
   private final ScheduledExecutorService upkeep =
-      Executors.newScheduledThreadPool(4, threads("backup-upkeep"));
+      Executors.newScheduledThreadPool(5, threads("backup-upkeep"));
   private final ExecutorService bases;
   private final KeptBrief brief;
   private Runnable lastRound = () -> {};
@@ -86,6 +92,7 @@ public final class BackupAgent implements AutoCloseable {
   private volatile @Nullable LagMeter meter;
   private volatile @Nullable RestoreStatus restore;
   private long pruneAtNanos = System.nanoTime();
+  private Instant readBackThrough;
 
   /** It closes the backup, which is null if the cluster file has none. */
   public BackupAgent(
@@ -101,6 +108,7 @@ public final class BackupAgent implements AutoCloseable {
     this.groups = groups;
     this.incarnation = incarnation;
     this.backup = backup;
+    readBackThrough = groups.clock().instant();
     brief = new KeptBrief(self.data());
     int uploads = Math.clamp(groups.localStatus().size() / REPLICAS_PER_UPLOAD, 2, 16);
     bases = Executors.newFixedThreadPool(uploads, threads("backup-base"));
@@ -160,6 +168,7 @@ public final class BackupAgent implements AutoCloseable {
     PeriodicTasks.repeat(
         upkeep, ROUND, ROUND, () -> Optional.ofNullable(meter).ifPresent(LagMeter::auditIfDue));
     PeriodicTasks.repeat(upkeep, PRUNE_LOOK, PRUNE_LOOK, () -> prune(own));
+    PeriodicTasks.repeat(upkeep, PRUNE_LOOK, PRUNE_LOOK, () -> readBack(own));
     lastRound =
         () -> {
           ship(shipper, files);
@@ -228,6 +237,18 @@ public final class BackupAgent implements AutoCloseable {
       } catch (BackupException e) {
         pruningFailure = e.getMessage();
       }
+    }
+  }
+
+  private void readBack(Incarnation own) {
+    List<String> nodes = layout.get().nodes().stream().map(NodeSpec::name).sorted().toList();
+    Instant now = groups.clock().instant();
+    try {
+      new ReadBack(own, nodes.indexOf(self.name()), nodes.size())
+          .run(MICROS.between(Instant.EPOCH, readBackThrough), MICROS.between(Instant.EPOCH, now));
+      readBackThrough = now;
+    } catch (BackupException e) {
+      LOG.debug("The backup cannot be read back now. Its uploads say why", e);
     }
   }
 
