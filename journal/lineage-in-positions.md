@@ -26,7 +26,10 @@ So the ids of all five releases are unchanged, and one after a loss reads `71000
 ## What is left
 
 An id from before the first loss can never come again. Two histories that each began with a loss, such as two restores of one backup, draw the same lineage once in 21,473 times. An id then repeats only if the lost one's clock was also ahead, and two actions also meet in one microsecond.
-They cannot know of each other, so any rule leaves some such chance. A longer number would not fit the `int` that released clients parse.
+A draw could also hit the lineage that was in force, in which a lost history or a replaced leader had gone on. That was the likelier way, since it needs only one draw. A draw now passes over the lineages on record (`LivePositionsTest`).
+
+We also weighed letting restores claim their lineages in the backup, as by choosing a name whose number no incarnation has. But a lost incarnation draws again at each 16th election and each resume, a drill uploads elsewhere, and two resumes share no store. The odds would stay as they are.
+Two histories that have parted cannot know of each other, so any rule leaves some such chance. A longer number would not fit the `int` that released clients parse.
 
 A rollback that nobody has noticed yet issues positions in its old lineage, until a peer or the backup shows the loss.
 

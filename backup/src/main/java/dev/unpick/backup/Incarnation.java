@@ -1,7 +1,5 @@
 package dev.unpick.backup;
 
-import java.util.function.LongPredicate;
-
 import static dev.unpick.backup.ObjectKeys.HOUR_MICROS;
 import static dev.unpick.backup.ObjectKeys.number;
 import static dev.unpick.backup.ObjectKeys.rest;
@@ -26,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -343,7 +342,8 @@ public final class Incarnation {
   long oldestTime() {
     return LongStream.concat(
             logsFrom(0).limit(1).mapToLong(LogFile::time),
-            groupsWithBases().stream().flatMap(group -> bases(group).stream())
+            groupsWithBases().stream()
+                .flatMap(group -> bases(group).stream())
                 .mapToLong(Base.Id::time))
         .min()
         .orElse(Long.MAX_VALUE);

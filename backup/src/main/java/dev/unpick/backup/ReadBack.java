@@ -32,7 +32,8 @@ public record ReadBack(Incarnation source, int node, int nodes) {
   /** Reads this node's share of what has become due between two times. */
   public void run(long afterMicros, long throughMicros) {
     source
-        .hoursWhere(start -> isDue(start, start + ObjectKeys.HOUR_MICROS, afterMicros, throughMicros))
+        .hoursWhere(
+            start -> isDue(start, start + ObjectKeys.HOUR_MICROS, afterMicros, throughMicros))
         .filter(log -> isDue(log.time(), log.time(), afterMicros, throughMicros))
         .filter(log -> isOwn(log.time() + log.node(), log.time(), throughMicros))
         .forEach(this::check);

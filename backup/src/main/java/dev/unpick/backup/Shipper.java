@@ -268,8 +268,10 @@ public final class Shipper {
     if (placeIsTaken) {
       return Optional.of(
           isOnlyClaimed
-              ? "It is claimed by another cluster, which has uploaded nothing. If that cluster is gone, delete `owner` and `claimants` there"
-              : "It holds the data of another cluster. Restore from it, or back up to an empty place");
+              ? "It is claimed by another cluster, which has uploaded nothing. If that cluster is"
+                    + " gone, delete `owner` and `claimants` there"
+              : "It holds the data of another cluster. Restore from it, or back up to an empty"
+                    + " place");
     }
     return shipments.values().stream().flatMap(it -> it.problem().stream()).findFirst();
   }

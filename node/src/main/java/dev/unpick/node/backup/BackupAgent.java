@@ -1,18 +1,14 @@
 package dev.unpick.node.backup;
 
-import static java.time.temporal.ChronoUnit.MICROS;
-
-import dev.unpick.backup.ReadBack;
-
-import java.time.Instant;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.temporal.ChronoUnit.MICROS;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import dev.unpick.backup.Backup;
 import dev.unpick.backup.Incarnation;
 import dev.unpick.backup.LedGroup;
+import dev.unpick.backup.ReadBack;
 import dev.unpick.backup.Shipper;
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.client.wire.Backups;
@@ -33,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -9,6 +9,8 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Turns a partition's clock values into positions. A lost history may have used any later value, if
@@ -17,6 +19,9 @@ import java.util.List;
  */
 final class LivePositions {
   private record Lineage(long afterClock, int number) {}
+
+  /** Few enough to leave the draw its odds. So many lineages take 16,000 elections. */
+  private static final int AVOIDED = 1000;
 
   private static final Codec<List<Lineage>> CODEC =
       new Codec<>(
@@ -51,10 +56,19 @@ final class LivePositions {
         : Position.live(clock, partition, all.get(earlier - 1).number);
   }
 
-  /** Two histories that go on from one store cannot know of each other, so each draws a number. */
+  /**
+   * Two histories that go on from one store cannot know of each other, so each draws a number. It
+   * is none of the latest on record, in which a lost history or a replaced leader may have gone on.
+   */
   void beginLineage(long afterClock, long draw) {
     var all = new ArrayList<>(lineages);
-    all.add(new Lineage(afterClock, 1 + Math.floorMod(draw, Position.LAST_LINEAGE)));
+    Set<Integer> used =
+        all.reversed().stream().limit(AVOIDED).map(Lineage::number).collect(Collectors.toSet());
+    int number = 1 + Math.floorMod(draw, Position.LAST_LINEAGE);
+    while (used.contains(number)) {
+      number = 1 + number % Position.LAST_LINEAGE;
+    }
+    all.add(new Lineage(afterClock, number));
     lineages = List.copyOf(all);
     stored.set(lineages);
   }
