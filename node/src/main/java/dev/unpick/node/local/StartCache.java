@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The JVM's ahead-of-time cache for nodes: their classes, loaded and linked, and the profiles of a
@@ -25,7 +26,22 @@ public final class StartCache {
   /** Set by the launcher, which also uses the cache itself: a file in a folder of its own. */
   private static final String FILE_PROPERTY = "unpick.cache";
 
-  private static final Duration REHEARSAL_PATIENCE = Duration.ofMinutes(3);
+  /** Who waits for the cache. */
+  enum Occasion {
+    /** A node that is down, which had better start without. */
+    START(3),
+    /**
+     * An upgrade, while the nodes serve. Its rehearsal gets only the cores that they leave, and
+     * writes would wait for a start without the cache. So an earlier failure does not count either.
+     */
+    SWITCH(20);
+
+    final int patienceMinutes;
+
+    Occasion(int patienceMinutes) {
+      this.patienceMinutes = patienceMinutes;
+    }
+  }
 
   private StartCache() {}
 
@@ -38,10 +54,16 @@ public final class StartCache {
 
   /** Makes the cache unless that has been done, or has been tried and has failed. */
   public static synchronized void prepare(Consumer<String> progress) {
-    file().ifPresent(file -> prepare(file, progress));
+    file().ifPresent(file -> prepare(file, Occasion.START, StartCache::commandToMake, progress));
   }
 
-  private static void prepare(Path file, Consumer<String> progress) {
+  /** Makes the cache of a build that nodes are about to switch to, unless that has been done. */
+  public static synchronized void prepareForSwitch(Consumer<String> progress) {
+    file().ifPresent(file -> prepare(file, Occasion.SWITCH, StartCache::commandToMake, progress));
+  }
+
+  static void prepare(
+      Path file, Occasion occasion, Function<Path, List<String>> maker, Consumer<String> progress) {
     Path folder = Objects.requireNonNull(file.getParent());
     Path failed = Path.of(file + ".failed");
     try (var lock =
@@ -50,9 +72,9 @@ public final class StartCache {
                 StandardOpenOption.CREATE,
                 StandardOpenOption.WRITE);
         var _ = lock.lock()) {
-      if (!Files.exists(file) && !Files.exists(failed)) {
+      if (!Files.exists(file) && (occasion == Occasion.SWITCH || !Files.exists(failed))) {
         removeEarlier(folder);
-        if (!rehearse(file, progress)) {
+        if (!rehearse(file, occasion, maker, progress)) {
           Files.createFile(failed);
         }
       }
@@ -79,10 +101,10 @@ public final class StartCache {
     return command;
   }
 
-  private static boolean rehearse(Path file, Consumer<String> progress) throws IOException {
+  private static boolean rehearse(Path file, Occasion occasion, Function<Path, List<String>> maker, Consumer<String> progress) throws IOException {
     Path draft = Path.of(file + ".draft");
     Process process =
-        new ProcessBuilder(commandToMake(draft))
+        new ProcessBuilder(maker.apply(draft))
             .directory(file.resolveSibling(".").toFile())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.to(file.resolveSibling("rehearsal.log").toFile()))
@@ -93,7 +115,7 @@ public final class StartCache {
             progress.accept("preparing for quick starts, once for each build");
             return !process.isAlive();
           };
-      if (!Waiting.until(ended, REHEARSAL_PATIENCE)
+      if (!Waiting.until(ended, Duration.ofMinutes(occasion.patienceMinutes))
           || process.exitValue() != 0
           || !Files.exists(draft)) {
         return false;

@@ -79,7 +79,11 @@ public final class BuildCheck {
         }
       }
     }
-    StartCache.prepare(progress);
+    if (stores == null) {
+      StartCache.prepare(progress);
+    } else {
+      StartCache.prepareForSwitch(progress);
+    }
     return new Passed(RunningBuild.DIGEST, NodeCommandLine.of(own, node));
   }
 

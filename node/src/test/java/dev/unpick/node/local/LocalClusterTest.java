@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +87,19 @@ class LocalClusterTest {
             nodes: [{name: only, port: %d, peerPort: %d}]
             """
                 .formatted(port, Ports.reserve())));
+  }
+
+  @Test
+  void aRehearsalThatHasFailedIsNotRepeatedForAStart_butIsForAnUpgrade() {
+    Path cache = folder.resolve("caches/1.aot");
+    Function<Path, List<String>> sound = draft -> List.of("touch", draft.toString());
+    StartCache.prepare(cache, StartCache.Occasion.START, _ -> List.of("false"), _ -> {});
+
+    StartCache.prepare(cache, StartCache.Occasion.START, sound, _ -> {});
+    assertThat(cache).doesNotExist();
+
+    StartCache.prepare(cache, StartCache.Occasion.SWITCH, sound, _ -> {});
+    assertThat(cache).exists();
   }
 
   @Test
