@@ -101,7 +101,9 @@ public final class StartCache {
     return command;
   }
 
-  private static boolean rehearse(Path file, Occasion occasion, Function<Path, List<String>> maker, Consumer<String> progress) throws IOException {
+  private static boolean rehearse(
+      Path file, Occasion occasion, Function<Path, List<String>> maker, Consumer<String> progress)
+      throws IOException {
     Path draft = Path.of(file + ".draft");
     Process process =
         new ProcessBuilder(maker.apply(draft))
