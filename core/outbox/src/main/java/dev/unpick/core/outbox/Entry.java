@@ -165,6 +165,10 @@ final class Entry {
 
   long holder;
   long epoch;
+
+  /** The last epoch that was done when it had been held up. No earlier review may let it leave. */
+  long heldThrough;
+
   List<Listing> listings = List.of();
 
   /** The corrections of its whole {@link Family}, oldest first, if it is the origin. */

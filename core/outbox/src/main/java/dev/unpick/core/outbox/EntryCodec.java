@@ -40,7 +40,7 @@ final class EntryCodec {
 
   private static final int FORMAT = 9;
 
-  /** It lacks its lender, and the news of {@link Repeats}. */
+  /** It lacks its lender, how long it was held up, and the news of {@link Repeats}. */
   private static final int EIGHTH_FORMAT = 8;
 
   /** It marks guessed keys, lists the goals of lost repairs, and lacks whether it is unheard. */
@@ -136,7 +136,7 @@ final class EntryCodec {
                 .position(it.lender().position())
                 .text(it.key())
                 .number(it.heard()));
-    out.optional(entry.doubts.likeTakenBack(), ID.writer());
+    out.optional(entry.doubts.likeTakenBack(), ID.writer()).number(entry.heldThrough);
   }
 
   private Entry read(Decoder in) {
@@ -235,6 +235,7 @@ final class EntryCodec {
               i ->
                   new Transfers.Loan(new ActionId(i.count(), i.position()), i.text(), i.number())));
       entry.doubts.likeWasTakenBack(in.optional(ID.reader()));
+      entry.heldThrough = in.number();
     } else if (entry.holdsAnothers() && !hasEverWanted(entry, entry.held)) {
       // It may be another key's. The token has its giver's partition and clock value.
       String[] token = EffectId.tokenOf(entry.key("", entry.heldOperation)).split("-", 3);

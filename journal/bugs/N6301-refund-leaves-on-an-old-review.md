@@ -1,0 +1,19 @@
+# N6301: A refund that had been held up left past a newer decision
+
+**Found by** an outside check of clients' records, by a model, on real nodes with no fault.
+
+**How it showed.** A repair's refund was withheld. A second repair opened a decision about the same sale's discount. Once the first was approved, the refund left, and the answer then moved the money again.
+
+**Cause.** Any review from the refund's own repair on could let it leave, and only effects that wait for a review asked for one. So it went by the review from before the decision.
+The same held for one that a plan had held, and for one in a long queue behind its receiver's rate.
+
+**Fix.** An effect that comes out of a long hold needs a review of the last repair that was done by then. It stores that epoch, so later repairs do not keep it waiting.
+A partition with queued steps asks for a review after each repair, and each step is checked against the latest when its turn comes.
+
+**Not chosen.** Always demanding a review of the last repair. Under steady answers no refund would leave.
+
+**What remains.** A queued step can leave in the moment between a repair's end and its review's, as it could have just before that repair.
+
+**Cost.** One review at the approval of a withheld repair, if another has ended since. One after each repair while steps are queued.
+
+**Tests.** `LaterDecisionsTest`, whose first three were seen to fail.
