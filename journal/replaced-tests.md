@@ -729,3 +729,10 @@ It did not read the changes to planted faults, to `Plot`, or to most tests that 
 | `BackupTest.idleGroups…` | As strict | The count is still exact. The four further keys are each node's new mark and old one |
 | `RepairBudgetTest` | As strict | The same bounds hold for the whole wait |
 | `HttpConnectionsTest` | Stricter | The expected failure must now pass, with the same bound and all 64 places full |
+
+## Refunds and later decisions
+
+| Test | Change | Why |
+|---|---|---|
+| `WithheldResultsTest.aPlanHoldsAtWhatHasBeenApprovedSinceItWasDrafted` | The card has 11 while the decision is open, and 13 after `keep`. It had demanded 13 at once | That charge left past an open decision about its own action, which is [N6301](bugs/N6301-refund-leaves-on-an-old-review.md) |
+| Six cases of `ChangesTest` | An item whose amended number a repair has changed is asked about | [That number may be its id](bugs/amended-numeric-id-passes-on.md) |

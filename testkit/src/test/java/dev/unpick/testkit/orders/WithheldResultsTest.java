@@ -124,7 +124,8 @@ final class WithheldResultsTest {
     depot.approve(waiting);
     depot.approve(plan);
 
-    assertThatItIsHeldAt(13);
+    // The plan has kept the charge of 13 back, and then the decision that it has opened does.
+    assertThatItIsHeldAt(13, 11);
   }
 
   @Test
@@ -222,14 +223,19 @@ final class WithheldResultsTest {
   }
 
   private void assertThatItIsHeldAt(long paid) {
+    assertThatItIsHeldAt(paid, paid);
+  }
+
+  private void assertThatItIsHeldAt(long owed, long paidSoFar) {
     assertThat(depot.asked()).containsExactly("now-rejected");
-    assertThat(depot.owed()).isEqualTo(paid).isEqualTo(paid());
+    assertThat(depot.owed()).isEqualTo(owed);
+    assertThat(paid()).isEqualTo(paidSoFar);
 
     depot.decide("keep");
     unpick.repairs().stream()
         .filter(it -> it.state() == RepairView.State.NEEDS_APPROVAL)
         .forEach(depot::approve);
 
-    depot.assertOwed(paid);
+    depot.assertOwed(owed);
   }
 }
