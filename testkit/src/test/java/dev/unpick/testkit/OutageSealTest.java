@@ -100,6 +100,22 @@ final class OutageSealTest {
     assertThat(seen).containsExactly(0L, 20L);
   }
 
+  /** N6304. */
+  @Test
+  void aNewLeaderRefusesNoMoreThanTheLastDid_thoughTheCoordinatorIsDown() {
+    unpick.as("ann").insert(CUSTOMERS, "sound", Map.of("cash", 100));
+    applyWithoutThePost(List.of(crm));
+    unpick.as("ann").call(WITHDRAW, new In("sound", 1));
+
+    cluster.coordinator().stop(0);
+    crm.restart();
+    run(3000);
+
+    unpick.as("ann").call(WITHDRAW, new In("sound", 1));
+    assertThat(unpick.get(CASH, "sound")).isEqualTo(98);
+    assertThat(collect()).isFalse();
+  }
+
   enum Fault {
     NONE,
     NEW_LEADERS,

@@ -4,6 +4,7 @@ import dev.unpick.core.control.Outage;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,20 @@ import org.jspecify.annotations.Nullable;
  * rest, and then each key until its free parts have switched. What is held is open after that.
  */
 final class PartialSeal {
-  /** A new leader refuses as much as its predecessor may have promised to. */
-  private final Register<Boolean> holds;
+  /**
+   * A new leader refuses what its predecessor did, and no more.
+   *
+   * @param round null if release 0.7.0 stored it
+   */
+  private record Stored(boolean holds, @Nullable Outage round) {
+    static final Stored LIFTED = new Stored(false, null);
+    static final Codec<Stored> CODEC =
+        new Codec<>(
+            (out, it) -> out.flag(it.holds).optional(it.round, Outage.CODEC.writer()),
+            in -> new Stored(in.flag(), in.hasMore() ? in.optional(Outage.CODEC.reader()) : null));
+  }
+
+  private final Register<Stored> stored;
 
   private long round;
 
@@ -27,18 +40,24 @@ final class PartialSeal {
   private Position earlier = Position.START;
 
   PartialSeal(Staging staging, long epoch) {
-    holds =
-        staging.register(
-            Spaces.ofEpoch(epoch), Tables.Epoch.PARTIAL_SEAL, RepairAttempt.FLAG, false);
+    stored =
+        staging.register(Spaces.ofEpoch(epoch), Tables.Epoch.PARTIAL_SEAL, Stored.CODEC, Stored.LIFTED);
+  }
+
+  /** The round whose seal an earlier leader has left in force, if any. */
+  @Nullable Outage inherited() {
+    return stored.get().round;
   }
 
   void follow(@Nullable Outage outage) {
     Outage sealed = outage != null && outage.sealed() ? outage : null;
     if (sealed == null) {
       lift();
-    } else if (sealed.round() != round) {
-      holds.set(true);
-      earlier = last == null ? earlier : last.frontier();
+    } else if ((holds() || sealed.round() != round) && !sealed.equals(stored.get().round)) {
+      stored.set(new Stored(true, sealed));
+    }
+    if (sealed != null && sealed.round() != round && last != null) {
+      earlier = last.frontier();
     }
     round = sealed == null ? 0 : sealed.round();
     clearance = sealed == null ? null : sealed.clearance();
@@ -47,12 +66,12 @@ final class PartialSeal {
 
   void lift() {
     if (holds()) {
-      holds.set(false);
+      stored.set(Stored.LIFTED);
     }
   }
 
   boolean holds() {
-    return holds.get();
+    return stored.get().holds;
   }
 
   /** Whether it keeps live actions off a key's wrong cells, or with null off all wrong cells. */
