@@ -11,7 +11,9 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -36,10 +38,14 @@ final class Retrial implements Source {
   private final OpenKeys keys;
   private final Reads first;
 
-  /** The answers to this run's questions about wrong cells, in the order in which it asks. */
-  private final List<Boolean> answers = new ArrayList<>();
+  /** Whether a counter is at least at a floor, or with cell 0 whether its row exists. */
+  private record Question(RowRef row, int cell, long floor) {}
 
-  private int asked;
+  /**
+   * This trial's answers about wrong cells, in the order in which they were first asked for. A
+   * handler may be run twice in one trial, and must then see the same.
+   */
+  private final SequencedMap<Question, Boolean> answers = new LinkedHashMap<>();
 
   /** That of the request's key. Null until it is needed. */
   private @Nullable KeyDraft draft;
@@ -68,14 +74,14 @@ final class Retrial implements Source {
 
   /** Turns the last yes into a no. Returns false if there was none. */
   private boolean takeNextBranch() {
-    int last = answers.lastIndexOf(true);
-    if (last < 0) {
-      return false;
+    while (!answers.isEmpty()) {
+      Map.Entry<Question, Boolean> last = answers.pollLastEntry();
+      if (last.getValue()) {
+        answers.put(last.getKey(), false);
+        return true;
+      }
     }
-    answers.subList(last, answers.size()).clear();
-    answers.add(false);
-    asked = 0;
-    return true;
+    return false;
   }
 
   private boolean isWrong(RowRef row, int cell) {
@@ -90,7 +96,7 @@ final class Retrial implements Source {
       return live;
     }
     if (cell == 0) {
-      return nextAnswer() ? Value.Flag.TRUE : Value.Missing.ABSENT;
+      return answer(new Question(row, 0, 0)) ? Value.Flag.TRUE : Value.Missing.ABSENT;
     }
     if (!isOnlyRewritten(row, cell, live)) {
       throw new Suspended();
@@ -116,14 +122,11 @@ final class Retrial implements Source {
 
   @Override
   public boolean atLeast(RowRef row, int cell, long floor) {
-    return isWrong(row, cell) ? nextAnswer() : cell(row, cell).count() >= floor;
+    return isWrong(row, cell) ? answer(new Question(row, cell, floor)) : cell(row, cell).count() >= floor;
   }
 
-  private boolean nextAnswer() {
-    if (asked == answers.size()) {
-      answers.add(true);
-    }
-    return answers.get(asked++);
+  private boolean answer(Question question) {
+    return answers.computeIfAbsent(question, _ -> true);
   }
 
   @Override
