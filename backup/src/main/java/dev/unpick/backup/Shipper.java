@@ -269,9 +269,9 @@ public final class Shipper {
       return Optional.of(
           isOnlyClaimed
               ? "It is claimed by another cluster, which has uploaded nothing. If that cluster is"
-                    + " gone, delete `owner` and `claimants` there"
+                  + " gone, delete `owner` and `claimants` there"
               : "It holds the data of another cluster. Restore from it, or back up to an empty"
-                    + " place");
+                  + " place");
     }
     return shipments.values().stream().flatMap(it -> it.problem().stream()).findFirst();
   }

@@ -4,6 +4,8 @@ import static dev.unpick.lab.protocol.ThreeDepots.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.exec.StatefulHandlerCheck;
+import dev.unpick.core.exec.Watched;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
@@ -25,6 +27,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request that is rejected on wrong values waits unless no repair could change the answer. */
 final class RetrialTest {
@@ -40,6 +44,8 @@ final class RetrialTest {
       new Endpoint<>("shop", "use", Purchase.class, "player");
   private static final Endpoint<Purchase> BUY =
       new Endpoint<>("shop", "buy", Purchase.class, "player");
+  private static final Endpoint<Purchase> METERED_BUY =
+      new Endpoint<>("shop", "meteredBuy", Purchase.class, "player");
   private static final Endpoint<Purchase> BEG =
       new Endpoint<>("shop", "beg", Purchase.class, "player");
   private static final Endpoint<Purchase> PAY =
@@ -60,6 +66,7 @@ final class RetrialTest {
         Service.named("shop")
             .tables(PLAYER, ITEM)
             .handler(Handler.of(BUY, 1, RetrialTest::buy))
+            .handler(Handler.answering(METERED_BUY, 1, new Metered()))
             .handler(Handler.of(USE, 1, RetrialTest::use))
             .handler(Handler.of(BEG, 1, RetrialTest::beg))
             .handler(Handler.of(PAY, 1, (it, in) -> it.row(PLAYER, in.player).add(COINS, -in.cost)))
@@ -86,6 +93,33 @@ final class RetrialTest {
     }
     item.insert();
     player.add(COINS, -in.cost);
+  }
+
+  /** Like the code of a jar with a static counter, which is run twice to see if it keeps reads. */
+  private static final class Metered implements Handler.Body<Purchase>, Watched {
+    private final StatefulHandlerCheck bar = new StatefulHandlerCheck();
+
+    @Override
+    public @Nullable Object run(Context context, Purchase in) {
+      buy(context, in);
+      return null;
+    }
+
+    @Override
+    public void pause() {}
+
+    @Override
+    public void resume() {}
+
+    @Override
+    public boolean mayKeepState() {
+      return true;
+    }
+
+    @Override
+    public StatefulHandlerCheck bar() {
+      return bar;
+    }
   }
 
   private static void use(Context context, Purchase in) {
@@ -151,6 +185,34 @@ final class RetrialTest {
 
     finish();
     assertThat(unpick.get(COINS, "p")).isEqualTo(100);
+  }
+
+  /** If all code may call anything, nothing is published in an outage. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butItDoesWaitOnceThatCallerIsKnownToBeAbsent(boolean allHaveHandlers) {
+    if (allHaveHandlers) {
+      var rest = new Endpoint<>("idle", "rest", Purchase.class, "player");
+      Service idle =
+          Service.named("idle")
+              .tables(Table.of("idle", "nothing"))
+              .handler(Handler.of(rest, 1, (_, _) -> {}))
+              .build();
+      unpick.deploy(
+          cluster.catalog().ofPartition(1).service(),
+          cluster.catalog().ofPartition(2).service(),
+          idle);
+    }
+    ann.insert(PLAYER, "poor", Map.of("coins", 0));
+    bot.call(ORDER, purchase("junk", 100, 0));
+    draftWithoutPublishing();
+    cluster.timeline().runFor(Duration.ofSeconds(2));
+
+    assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 50, 0));
+    assertAnswer(Problem.REJECTED, new Purchase("poor", "cape", 50, 0));
+
+    finish();
+    ann.call(BUY, purchase("cape", 50, 0));
   }
 
   @Test
@@ -258,5 +320,18 @@ final class RetrialTest {
     assertAnswer(Problem.REJECTED, purchase("hat", 101, 0));
     assertAnswer(Problem.REJECTED, purchase("cape", 0, 6));
     assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 101, 0));
+  }
+
+  /** N6303. */
+  @Test
+  void aHandlerIsNotTakenForACacheBecauseOfTheAnswersThatAreTried() {
+    bot.call(BUY, purchase("junk", 30, 0));
+    draftWithoutPublishing();
+
+    assertRefused(Problem.REJECTED, () -> ann.call(METERED_BUY, purchase("hat", 70, 0)));
+    assertRefused(Problem.UNDER_REPAIR, () -> ann.call(METERED_BUY, purchase("cape", 80, 0)));
+
+    finish();
+    ann.call(METERED_BUY, purchase("cape", 80, 0));
   }
 }

@@ -43,6 +43,7 @@ final class OutageRounds {
   private LiveBacklog backlog = new LiveBacklog();
   private @Nullable Outage outage;
   private Set<Integer> deferred = Set.of();
+  private Guarding.Awaited awaited = Guarding.Awaited.NONE;
   private long rounds;
   private long order;
   private long switchedAt;
@@ -96,7 +97,7 @@ final class OutageRounds {
                 .filter(it -> !it.absent().contains(partition))
                 .toList();
     boolean takesPart = outage != null && !outage.absent().contains(partition);
-    return new Guarding(missed, takesPart ? deferred : Set.of());
+    return new Guarding(missed, takesPart ? deferred : Set.of(), awaited);
   }
 
   /** Whether a round holds up the partitions that are catching up. */
@@ -150,6 +151,12 @@ final class OutageRounds {
       neededAt = heldUp ? now : 0;
     }
     boolean needed = heldUp && Math.abs(now - neededAt) >= graceMicros();
+    if (!needed || !silent.equals(awaited.partitions())) {
+      awaited =
+          needed
+              ? new Guarding.Awaited(new TreeSet<>(silent), since(floor))
+              : Guarding.Awaited.NONE;
+    }
     widenGuards(silent, heldUp, ending, now);
     needed |= widening.isOn();
     var absent = new TreeSet<>(widening.behind());
@@ -253,10 +260,15 @@ final class OutageRounds {
     if (repair.redo != null || reports.partitions().size() == absent.size()) {
       return null;
     }
-    long since = Math.max(earliestClock.getAsLong(), floor.clock());
+    long since = since(floor);
     return reports.partitions().stream().allMatch(it -> reports.callees(it).since(since).areAny())
         ? null
         : next(absent, since, null, now);
+  }
+
+  /** The repair changes nothing before this clock value any more. */
+  private long since(Position floor) {
+    return Math.max(earliestClock.getAsLong(), floor.clock());
   }
 
   /** A round is sealed if it has a bound. */

@@ -48,7 +48,13 @@ final class Reconciler {
     repeats = new Repeats(parts);
     holds =
         new Holds(
-            parts.staging, parts.partition, parts.store, parts.kinds, parts.rounds, parts.lanes, isAttached);
+            parts.staging,
+            parts.partition,
+            parts.store,
+            parts.kinds,
+            parts.rounds,
+            parts.lanes,
+            isAttached);
     permits = new Permits(parts.staging, parts.kinds, parts.store, isAttached);
     replacedEffects = new ReplacedEffects(parts.rounds, parts.mailboxes);
     cluster = parts.cluster;

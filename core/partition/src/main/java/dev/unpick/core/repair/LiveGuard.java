@@ -167,7 +167,9 @@ final class LiveGuard {
                     action, run, taint, sealed, amended, !attempt.isFinal(publisher.order()), now)
             || (action.origin() instanceof Origin.Request
                 && !run.isDone()
-                && taint.mayHaveFailed(() -> Retrial.failsOnAnyValues(parts, keys, run, again)));
+                && (taint.mayHaveFailed(() -> Retrial.failsOnAnyValues(parts, keys, run, again))
+                    || new AbsentCallers(parts.history(), publisher.partial().awaited())
+                        .mayHaveWritten(action.key(), run.reads())));
     if (waits) {
       publisher.hurry(taint.key());
       taint.misreadElsewhere().stream()

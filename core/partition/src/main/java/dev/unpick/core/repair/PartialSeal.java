@@ -41,7 +41,8 @@ final class PartialSeal {
 
   PartialSeal(Staging staging, long epoch) {
     stored =
-        staging.register(Spaces.ofEpoch(epoch), Tables.Epoch.PARTIAL_SEAL, Stored.CODEC, Stored.LIFTED);
+        staging.register(
+            Spaces.ofEpoch(epoch), Tables.Epoch.PARTIAL_SEAL, Stored.CODEC, Stored.LIFTED);
   }
 
   /** The round whose seal an earlier leader has left in force, if any. */

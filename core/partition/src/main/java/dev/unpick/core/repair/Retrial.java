@@ -12,10 +12,10 @@ import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.SequencedMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -122,7 +122,9 @@ final class Retrial implements Source {
 
   @Override
   public boolean atLeast(RowRef row, int cell, long floor) {
-    return isWrong(row, cell) ? answer(new Question(row, cell, floor)) : cell(row, cell).count() >= floor;
+    return isWrong(row, cell)
+        ? answer(new Question(row, cell, floor))
+        : cell(row, cell).count() >= floor;
   }
 
   private boolean answer(Question question) {
