@@ -25,6 +25,11 @@ final class Mirrors {
   private final Postgres postgres;
   private final Terminal terminal;
 
+  /** The services whose tables have another history's rows: until their next try, and ever. */
+  private final Set<String> waiting = new HashSet<>();
+
+  private final Set<String> reported = new HashSet<>();
+
   Mirrors(Mirror.Source source, Postgres postgres, Terminal terminal) {
     this.source = source;
     this.postgres = postgres;
@@ -54,10 +59,16 @@ final class Mirrors {
           }
           Future<Long> done = finished.poll(LOOK_AGAIN.toMillis(), TimeUnit.MILLISECONDS);
           if (done != null) {
-            changes += done.get();
-            ended++;
+            try {
+              changes += done.get();
+              ended++;
+            } catch (ExecutionException e) {
+              setAside(e, once ? Set.of() : started);
+            }
           } else if (!once) {
             schema = newerThan(schema);
+            started.removeAll(waiting);
+            waiting.clear();
           }
         } while (ended < started.size());
         return changes;
@@ -65,6 +76,24 @@ final class Mirrors {
         threads.shutdownNow();
         postgres.close();
       }
+    }
+  }
+
+  /**
+   * A service that began again after a restore may have its last rows here. It is tried again until
+   * they have been dropped, unless all the running services are like that.
+   */
+  private void setAside(ExecutionException failure, Set<String> running) throws ExecutionException {
+    Throwable cause = failure.getCause();
+    if (cause == null || !(cause.getCause() instanceof Origins.Foreign one)) {
+      throw failure;
+    }
+    waiting.add(one.service);
+    if (waiting.containsAll(running)) {
+      throw failure;
+    }
+    if (reported.add(one.service)) {
+      terminal.say(one.service + ": stopped. " + cause.getMessage());
     }
   }
 

@@ -76,6 +76,17 @@ final class Origins {
   CommandFailure otherCluster(String which) {
     return new CommandFailure(
         "This database mirrors %s of %s. To replace that, delete its row in unpick_mirror.services and drop its schema"
-            .formatted(service, which));
+            .formatted(service, which),
+        new Foreign(service));
+  }
+
+  /** The cause of a failure that concerns one service's tables alone. */
+  static final class Foreign extends Exception {
+    private static final long serialVersionUID = 1;
+    final String service;
+
+    Foreign(String service) {
+      this.service = service;
+    }
   }
 }

@@ -52,6 +52,10 @@ abstract class MirrorFixture {
   String cluster = "test";
   long origin = 1;
   int partition = 1;
+
+  /** How much later than the other one the second service began. */
+  volatile long laterBy;
+
   String database;
   final StringWriter said = new StringWriter();
 
@@ -87,7 +91,9 @@ abstract class MirrorFixture {
         public synchronized FeedPage feed(String service, @Nullable String cursor) {
           FeedPage page = test.cluster().inspector(Viewer.operator("olga")).feed(service, cursor);
           ObjectNode json = Json.MAPPER.valueToTree(page);
-          json.putObject("origins").put("" + partition, origin); // Only real nodes have one.
+          // Only real nodes have one.
+          json.putObject("origins")
+              .put("" + partition, origin + (service.equals("later") ? laterBy : 0));
           return Json.read(Json.escapeSurrogates(Json.write(json)), FeedPage.class);
         }
       };

@@ -154,6 +154,46 @@ class MirrorRestoreTest extends MirrorFixture {
     assertThat(keys("secret")).containsExactly("ours");
   }
 
+  /** As after a restore to before a service that never reached the backup. */
+  @Test
+  void oneServiceThatBeganAgainKeepsItsLastRows_andStopsNoOther() throws Exception {
+    schema = () -> List.of(described("Shop"), described("later"));
+    test.as("ann").insert(EXCLUDED, "lost", Map.of());
+    mirror();
+    test.as("ann").delete(EXCLUDED, "lost");
+    test.as("ann").insert(EXCLUDED, "new", Map.of());
+    test.as("ann").insert(SECRET, "other", Map.of());
+    laterBy++;
+
+    try (var threads = Executors.newSingleThreadExecutor()) {
+      var following = threads.submit(() -> mirror(false));
+      try {
+        while (!said.toString().contains("later: stopped")) {
+          assertThat(following).isNotDone();
+          Thread.sleep(50);
+        }
+        assertThat(awaitRow("Shop", "secret")).isEqualTo("other");
+        assertThat(awaitRow("later", "excluded")).isEqualTo("lost");
+
+        sql(
+            "delete from unpick_mirror.services where service = 'later'; drop schema later"
+                + " cascade");
+        assertThat(awaitRow("later", "excluded")).isEqualTo("new");
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  @Test
+  void aMirrorWhoseServicesAreAllAnotherClustersExits() throws Exception {
+    schema = () -> List.of(described("Shop"), described("later"));
+    mirror();
+    origin++;
+
+    assertThatThrownBy(() -> mirror(false)).hasMessageContaining("another cluster with this name");
+  }
+
   @Test
   void norDoesOneWithOtherPartitions_whichChangesNoColumnEither() throws Exception {
     test.as("ann").insert(THING, "ours", Map.of("select", "tea"));
