@@ -10,6 +10,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Amendment;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +87,52 @@ class OvertakingVoteTest extends SlowRepair {
     finishAll();
 
     assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
+  }
+
+  /** N6306. */
+  @Test
+  void noneOfItsOutsideEffectsLeavesMeanwhile() {
+    unpick.as("small").set(COUNT, "tea", 5L);
+    unpick.as("ann").call(BUY, new In("tea", 0));
+    frontierStopsHere();
+    startLarge();
+    RepairView small = unpick.startRevoking("small");
+    Network.Hold outage = cutOffTheBankAfterItsVote(small);
+    cluster.timeline().runFor(Duration.ofSeconds(10));
+
+    assertThat(unpick.get(TOTAL, "tea")).isEqualTo(6);
+    assertThat(unpick.receivers().sent(LABEL)).extracting(In::number).containsExactly(10L);
+
+    outage.drop();
+    finishAll();
+    assertThat(unpick.receivers().sent(LABEL)).extracting(In::number).containsExactly(10L, 6L);
+  }
+
+  @Test
+  void norDoesOneThatHangsOnADecisionInItsLastPart() {
+    unpick.as("small").set(COUNT, "tea", 5L);
+    unpick.as("ann").call(BUY, new In("tea", 0));
+    Actor clerk = unpick.as("clerk");
+    clerk.read(OWED, "tea");
+    clerk.insert(BILLS, "jam", Map.of("owed", 4));
+    unpick.as("ann").call(SHIP, new In("jam", 0));
+    ActionId slip = unpick.as("ann").set(PRICE, "jam", 7L).action();
+    unpick.as("ann").call(SHIP, new In("jam", 0));
+    frontierStopsHere();
+    startLarge();
+    RepairView small = unpick.startRevoking("small");
+    Network.Hold outage = cutOffTheBankAfterItsVote(small);
+
+    assertThat(after(startAmending(Amendment.undo(slip))).state()).isEqualTo(RepairView.State.DONE);
+    cluster.timeline().runFor(Duration.ofSeconds(5));
+    outage.drop();
+    cluster.timeline().runFor(Duration.ofSeconds(5));
+
+    assertThat(unpick.decisions()).hasSize(1);
+    assertThat(unpick.receivers().sent(LABEL))
+        .filteredOn(it -> it.key().equals("jam"))
+        .extracting(In::number)
+        .containsExactly(6L, 11L);
   }
 
   @Test

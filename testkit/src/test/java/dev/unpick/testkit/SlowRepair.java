@@ -45,6 +45,7 @@ abstract class SlowRepair {
   static final Table NOTES = Table.of("slow", "notes");
   static final Field<Long> NOTE = NOTES.integer("note");
   static final Endpoint<In> BUY = new Endpoint<>("shop", "buy", In.class, "key");
+  static final Endpoint<In> SHIP = new Endpoint<>("shop", "ship", In.class, "key");
   static final Endpoint<In> MOVE = new Endpoint<>("shop", "move", In.class, "key");
   static final Endpoint<In> CHECK = new Endpoint<>("shop", "check", In.class, "key");
   static final Endpoint<In> QUOTE = new Endpoint<>("shop", "quote", In.class, "key");
@@ -74,6 +75,7 @@ abstract class SlowRepair {
                           Handler.of(LABELLED, 1, (it, in) -> item(it).set(CODE, in.code))
                               .internal())
                       .handler(Handler.of(BUY, 1, SlowRepair::buy))
+                      .handler(Handler.of(SHIP, 1, SlowRepair::ship))
                       .handler(Handler.of(MOVE, 1, (it, in) -> item(it).add(STOCK, in.number)))
                       .handler(Handler.of(CHECK, 1, SlowRepair::check))
                       .handler(Handler.of(OFFER, 1, SlowRepair::offer))
@@ -110,6 +112,11 @@ abstract class SlowRepair {
     item(context).set(TOTAL, total.number);
     context.call("bill", BILL, total);
     context.effect("label", LABEL, in.key, total);
+  }
+
+  private static void ship(Context context, In in) {
+    long worth = item(context).get(PRICE) + context.lookUp(BILLS, in.key).get(OWED);
+    context.effect("label", LABEL, in.key, new In(in.key, worth));
   }
 
   private static void check(Context context, In in) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -249,12 +250,14 @@ final class DirectiveSender {
       this.deployment = deployment;
       state = repairStore.coordinatorState();
       standing = repairStore.summary();
-      withheld = repairStore.withheld();
+      var held = new TreeSet<>(repairStore.withheld());
       awaitingResults = List.copyOf(state.awaitingResults);
       redoing = courses.stream().anyMatch(RepairProgress::redoes);
       for (Repair repair : repairStore.unfinished()) {
         repair.unfinishedIn.forEach(partition -> unfinished.put(partition, repair.epoch()));
+        held.add(repair.id); // Nothing leaves for a repair until all of it is published.
       }
+      withheld = List.copyOf(held);
       List<Object> drives = courses.stream().map(RepairProgress::newsForAll).toList();
       List<Object> common =
           List.of(withheld, awaitingResults, deployment, drives, rollCall.isOpen());

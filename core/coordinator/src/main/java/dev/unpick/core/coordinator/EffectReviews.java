@@ -208,7 +208,13 @@ final class EffectReviews {
 
   private boolean hasSources(int partition) {
     Report report = reports.of(partition);
-    return report == null || partOf(report).hasSources();
+    return report == null || partOf(report).hasSources() || owesItsPart(partition);
+  }
+
+  /** Whether it has yet to publish its part of a repair that is done elsewhere. */
+  private boolean owesItsPart(int partition) {
+    return host.repairStore.unfinished().stream()
+        .anyMatch(it -> it.unfinishedIn.contains(partition));
   }
 
   private ReviewStatus.Part partOf(Report report) {
@@ -438,6 +444,9 @@ final class EffectReviews {
   }
 
   private void brief(int partition, Request request, long now) {
+    if (owesItsPart(partition)) {
+      return; // Its search would miss the decisions of that part.
+    }
     briefed.put(partition, new Briefed(state.serial, request, now));
     var brief =
         new ReviewMessage.Brief(
