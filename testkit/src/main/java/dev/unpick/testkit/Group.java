@@ -45,6 +45,7 @@ public final class Group {
   private List<Catalog> replicas = List.of();
   private long term;
   private long lineage;
+  private long partedMicros;
   private long skewMicros;
   private long storeReads;
   private long jobsStoreReads;
@@ -161,7 +162,7 @@ public final class Group {
                         ++term,
                         wallClock(),
                         workers);
-                machine.resumed(lineage, 0, wallClock());
+                machine.resumed(lineage, partedMicros, wallClock());
                 machine.checkRoomWith(() -> diskRoom);
                 machine.checkDeploymentsWith(
                     it -> knownDeployment == null || it == 0 || it == knownDeployment);
@@ -284,6 +285,19 @@ public final class Group {
   public void resumeFrom(Point point) {
     goBackTo(point);
     lineage = Math.max(lineage + 1, cluster.timeline().now() / 1000);
+    partedMicros = 0;
+  }
+
+  /** The same, as when an operator chooses a history that another has run beside since a point. */
+  public void chooseSideFrom(Point point) {
+    resumeFrom(point);
+    partedMicros = point.batches == 0 ? 1 : commitTimes.getLast();
+  }
+
+  /** Resumes the coordinator as if the partitions had lost the next page of its books. */
+  public void resumeWithoutPagesFrom(Point point) {
+    resumeFrom(point);
+    commit(PageGap.after(store));
   }
 
   /** Loses the oldest proposal and commits the later ones, which must then be void. */

@@ -1,5 +1,6 @@
 package dev.unpick.testkit;
 
+import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Bundle;
 import dev.unpick.model.Catalog;
 import java.util.ArrayList;
@@ -94,7 +95,7 @@ public final class Network {
 
   void sendFromMachine(int from, long term, int to, byte[] message) {
     long commitTime = cluster.group(from).commitTime();
-    if (nodes != null && to == Catalog.COORDINATOR && !isHeld(from, to)) {
+    if (nodes != null && to == Catalog.COORDINATOR && !isHeld(from, to) && !Envelope.isAboutKeptPages(message)) {
       nodes.sendToCoordinator(from, term, message, commitTime);
     } else {
       send(from, to, message, commitTime);

@@ -90,7 +90,7 @@ final class CoordinatorGoesBackTest {
     Group.Point sales = cluster.group(1).point();
     test.decide(Ruling.Verdict.cancel(sale));
 
-    cluster.coordinator().resumeFrom(orders);
+    cluster.coordinator().resumeWithoutPagesFrom(orders);
     cluster.group(1).resumeFrom(sales);
     cluster.groups().forEach(Group::start);
     test.advance(Duration.ofSeconds(5));
@@ -221,6 +221,7 @@ final class CoordinatorGoesBackTest {
     unpick.order(new Control.Stop(unpick.author(), plan.id()));
     timeline.runFor(Duration.ofSeconds(1));
     shop.ledger.stop(0);
+    unpick.cluster().network().dropAll();
     resume();
     shop.till.start();
     unpick.order(new Control.Stop(unpick.author(), unpick.startRevoking("second").id()));
@@ -328,7 +329,9 @@ final class CoordinatorGoesBackTest {
     Group.Point fork = shop.coordinator.point();
     resumeFrom(fork);
     orders.run();
-    resumeFrom(fork);
+    shop.coordinator.chooseSideFrom(fork);
+    shop.coordinator.start();
+    unpick.advance(Duration.ofSeconds(5));
   }
 
   private void resumeFrom(Group.Point kept) {

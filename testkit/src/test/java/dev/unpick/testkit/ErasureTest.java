@@ -327,7 +327,7 @@ class ErasureTest {
       cluster.coordinator().start();
       unpick.startErasing(EVERYWHERE, "b");
     } else {
-      cluster.coordinator().resumeFrom(unordered);
+      cluster.coordinator().resumeWithoutPagesFrom(unordered);
       cluster.coordinator().start();
     }
     cluster.partitions().forEach(Group::start);
@@ -343,7 +343,24 @@ class ErasureTest {
   }
 
   @Test
-  void butNoneIfTheCoordinatorHasLostOnlyOtherThings() {
+  void butPagesBringItBack_andItsRowsGoAgain() {
+    MemoryCluster cluster = unpick.cluster();
+    Group partition = cluster.partitionOf("shop", ANN);
+    Group.Point before = partition.point();
+    Group.Point unordered = cluster.coordinator().point();
+    unpick.erase(List.of("shop"), ANN);
+
+    partition.resumeFrom(before);
+    cluster.coordinator().resumeFrom(unordered);
+    cluster.groups().forEach(Group::start);
+    unpick.advance(Duration.ofSeconds(10));
+
+    assertThat(unpick.exists(CUSTOMERS, ANN)).isFalse();
+    assertThat(notesAboutErasures()).isEmpty();
+  }
+
+  @Test
+  void noneIsAskedForIfTheCoordinatorHasLostOnlyOtherThings() {
     unpick.erase(EVERYWHERE, ANN);
     Group coordinator = unpick.cluster().coordinator();
     Group.Point before = coordinator.point();

@@ -81,6 +81,7 @@ final class LostDraftsTest {
     unpick.order(order);
     unpick.cluster().timeline().runFor(Duration.ofSeconds(1));
     depot.stop(0);
+    unpick.cluster().network().dropAll();
     coordinator.goBackTo(point); // Unannounced, so it takes orders before it has heard the depot.
     coordinator.start();
     shop.start();

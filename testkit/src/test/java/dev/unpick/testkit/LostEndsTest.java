@@ -266,7 +266,7 @@ final class LostEndsTest {
     long now = group.wallClock();
     var cluster = test.cluster();
     var copy =
-        Machines.open(group.number(), cluster.catalog(), cluster.settings(), group.store(), 0, now);
+        Machines.reader(cluster.catalog(), cluster.settings(), group.store(), now);
     copy.submit(0, new Control.Show(repair.id(), true), now);
     return copy.drain(now).outputs().stream()
         .anyMatch(

@@ -217,6 +217,7 @@ final class LostMoveTest extends TravelDesks {
     cluster.coordinator().start();
     cluster.timeline().runFor(Duration.ofSeconds(2));
     deaf.start();
+    cluster.timeline().runFor(Duration.ofSeconds(1));
     unpick.finish(repair);
 
     unpick.as("other").set(X, "x", 7L);

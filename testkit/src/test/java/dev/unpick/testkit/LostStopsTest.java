@@ -3,6 +3,7 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.unpick.model.Catalog;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Question;
@@ -16,7 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A repair is discarded in only one of the coordinator's histories. Its state must be true. */
+/**
+ * A repair is discarded in only one of the coordinator's histories, and no pages lead from one to
+ * the other. Its state must be true.
+ */
 final class LostStopsTest {
   private final TillAndLedger shop = new TillAndLedger();
   private final TestCluster unpick = shop.unpick;
@@ -69,11 +73,13 @@ final class LostStopsTest {
   void norARepairThatChangesNoRevocation_thoughAnotherWasDoneAfterIt(boolean applied) {
     RepairView plan = planCancelling();
     shop.ledger.holdRepair(true);
+    Network.Hold reports = unpick.cluster().network().hold((_, to) -> to == Catalog.COORDINATOR);
     if (applied) {
       apply(plan);
     }
     Group.Point point = shop.coordinator.point();
     stop(plan);
+    reports.drop();
     shop.ledger.holdRepair(false);
     unpick.revoke("bot");
 
@@ -174,7 +180,7 @@ final class LostStopsTest {
     resumeFrom(fork);
     unpick.apply(plan);
 
-    resumeFrom(fork);
+    chooseSideFrom(fork);
 
     assertBothHold("ab");
     assertThat(unpick.questions())
@@ -237,7 +243,7 @@ final class LostStopsTest {
     resumeFrom(fork);
     stop(repair);
 
-    resumeFrom(fork);
+    chooseSideFrom(fork);
     shop.ledger.holdRepair(false);
 
     assertIs(repair, RepairView.State.DONE, "ab");
@@ -260,7 +266,13 @@ final class LostStopsTest {
   }
 
   private void resumeFrom(Group.Point point) {
-    shop.coordinator.resumeFrom(point);
+    shop.coordinator.resumeWithoutPagesFrom(point);
+    shop.coordinator.start();
+    unpick.advance(Duration.ofSeconds(2));
+  }
+
+  private void chooseSideFrom(Group.Point fork) {
+    shop.coordinator.chooseSideFrom(fork);
     shop.coordinator.start();
     unpick.advance(Duration.ofSeconds(2));
   }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.store.Spaces;
+import dev.unpick.core.books.BookMessage;
 import dev.unpick.core.Settings;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
@@ -107,7 +109,13 @@ final class ManyNodesTest {
       int[] entries = new int[cluster.groups().size()];
       cluster.onCommit(
           (group, batch) -> {
-            if (group != Catalog.COORDINATOR && !damaged.contains(cluster.group(group))) {
+            if (group == Catalog.COORDINATOR) {
+              return;
+            }
+            if (batch.puts().stream().anyMatch(it -> it.space() == Spaces.KEPT_PAGES)) {
+              counts.keepers.add(group);
+            }
+            if (!damaged.contains(cluster.group(group)) && !counts.keepers.contains(group)) {
               counts.mostEntries = Math.max(counts.mostEntries, ++entries[group]);
               counts.bystandersBytes +=
                   batch.puts().stream()
@@ -121,6 +129,8 @@ final class ManyNodesTest {
 
     final class Counts {
       final long messagesBefore;
+      final Set<Integer> keepers = new HashSet<>();
+      long pagesBytes;
       long reportsAndDirectives;
       long bytes;
       int mostEntries;
@@ -133,10 +143,14 @@ final class ManyNodesTest {
       void sent(int from, int to, byte[] message) {
         if (from == Catalog.COORDINATOR || to == Catalog.COORDINATOR) {
           bytes += message.length;
-          reportsAndDirectives +=
-              Envelope.CODEC.decode(message).frames().stream()
-                  .filter(Frame.Control.class::isInstance)
-                  .count();
+          for (Frame frame : Envelope.CODEC.decode(message).frames()) {
+            reportsAndDirectives += frame instanceof Frame.Control ? 1 : 0;
+            if (frame instanceof Frame.Books(BookMessage.Keep keep)) {
+              long size = keep.sheets().stream().mapToLong(it -> it.bytes().length).sum();
+              bytes -= size;
+              pagesBytes += size;
+            }
+          }
         }
       }
 
@@ -162,6 +176,8 @@ final class ManyNodesTest {
     assertThat(repair.messages()).isLessThan(20L * nodes + 20L * shop.damaged.size());
     assertThat(repair.reportsAndDirectives).isLessThan(9L * partitions);
     assertThat(repair.bytes).isLessThan(2500L * partitions);
+    assertThat(repair.pagesBytes).isLessThan(1000L * partitions);
+    assertThat(repair.keepers).hasSize(3);
     assertThat(repair.mostEntries).isOne();
     assertThat(repair.bystandersBytes).isLessThan(500L * partitions);
     assertThat(shop.unpick.get(PAID, "o1")).isEqualTo(300);
@@ -215,7 +231,7 @@ final class ManyNodesTest {
     var shop = new Shop(partitions, 9, 24);
     shop.damaged.forEach(it -> it.holdRepair(true));
     RepairView repair = shop.revoke(true);
-    shop.runFor(300);
+    shop.runFor(295);
     Shop.Counts counts = shop.count();
 
     var lost = new ArrayList<Group>();
@@ -227,6 +243,7 @@ final class ManyNodesTest {
     }
     shop.runFor(1500);
 
+    assertThat(counts.keepers).hasSizeLessThanOrEqualTo(6);
     assertThat(counts.mostEntries).isOne();
     assertThat(counts.reportsAndDirectives).isLessThan(12L * partitions);
     assertThat(shop.unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);

@@ -294,8 +294,9 @@ final class RefundsAmidRestartsTest {
     unpick.revoke("bot");
     var pages = new AtomicInteger();
     cluster.onCommit(
-        (_, batch) ->
+        (group, batch) ->
             batch.puts().stream()
+                .filter(put -> group != Catalog.COORDINATOR)
                 .filter(put -> put.space() == Spaces.SEARCH_OF_DECISIONS)
                 .forEach(_ -> pages.incrementAndGet()));
 

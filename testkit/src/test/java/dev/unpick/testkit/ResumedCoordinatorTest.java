@@ -111,18 +111,20 @@ final class ResumedCoordinatorTest {
   }
 
   @Test
-  void aNodeMustAskThePartitionsAboutAnOperator_butTheAuditTrailTakesEntries() {
+  void aNodeMustAskThePartitionsAboutAnOperator_andKeepsItsAuditEntryForLater() {
     loseADeputysRevocationThatOnlyTheLedgerHas();
     List<Command> questions =
         List.of(
             new AuditCommand.Admit(Caller.of("deputy")), new AuditCommand.Admit(Caller.of("op")));
 
     assertThat(questions).map(this::problemOf).containsOnly(Problem.UNAVAILABLE);
-    assertThat(problemOf(new AuditCommand.Note(unpick.author(), "resume", "ledger/0"))).isNull();
+    var note = new AuditCommand.Note(unpick.author(), "resume", "ledger/0");
+    assertThat(problemOf(note)).isEqualTo(Problem.UNAVAILABLE);
     shop.ledger.start();
     pass();
 
     assertThat(questions).map(this::problemOf).containsExactly(Problem.REVOKED, null);
+    assertThat(problemOf(note)).isNull();
   }
 
   @Test
@@ -143,11 +145,14 @@ final class ResumedCoordinatorTest {
     shop.ledger.start();
     pass();
     shop.coordinator.restart();
+    shop.ledger.stop(0);
+    shop.till.start(); // Each has given its pages back, and now answers the roll call.
+    pass();
 
     RepairView repair = unpick.order(order);
     assertThat(repair.id()).isGreaterThan(lost.id());
-    assertThat(unpick.show(lost).orders().getFirst().command()).isEqualTo("lost");
-    shop.till.start();
+    assertThat(unpick.show(lost).orders().getFirst().command()).isEqualTo("revoke");
+    shop.ledger.start();
     unpick.finish(repair);
     assertBothHold("a");
     assertIsBlocked("bot");
@@ -188,10 +193,6 @@ final class ResumedCoordinatorTest {
     pass();
 
     assertIsBlocked("bot");
-    assertThat(unpick.questions())
-        .flatMap(unpick::listed)
-        .anyMatch(it -> it.note().startsWith("bot stays blocked"));
-    unpick.revoke("bot");
     assertBothHold("a");
   }
 
@@ -253,7 +254,7 @@ final class ResumedCoordinatorTest {
     test.advance(Duration.ofSeconds(5));
     assertThat(test.get(special, "today")).isEqualTo("tea");
 
-    cluster.coordinator().resumeFrom(kept);
+    cluster.coordinator().resumeWithoutPagesFrom(kept);
     cluster.groups().forEach(Group::start);
     test.advance(Duration.ofSeconds(5));
 
@@ -283,7 +284,7 @@ final class ResumedCoordinatorTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aReinstatementThatWentOnInTheLostTimeCannotBeStopped(boolean wasApproved) {
+  void aReinstatementThatWentOnInAGapCannotBeStopped(boolean wasApproved) {
     RepairView repair = planAReinstatement();
     point = shop.coordinator.point();
     withhold(repair);
@@ -291,7 +292,8 @@ final class ResumedCoordinatorTest {
       point = shop.coordinator.point();
       unpick.apply(repair);
     }
-    resume();
+    shop.coordinator.resumeWithoutPagesFrom(point);
+    shop.coordinator.start();
     pass();
     assertThat(unpick.show(repair).state()).isEqualTo(NEEDS_APPROVAL);
 

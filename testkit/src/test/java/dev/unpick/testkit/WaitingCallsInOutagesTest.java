@@ -113,7 +113,7 @@ final class WaitingCallsInOutagesTest {
 
     var seen = new TreeSet<>(List.of(unpick.get(OWED, "tea")));
     cluster.group(BILLING).holdRepair(false);
-    for (int millis = 0; millis < 500; millis++) {
+    for (int millis = 0; millis < 1000; millis++) {
       cluster.timeline().runFor(Duration.ofMillis(1));
       seen.add(unpick.get(OWED, "tea"));
     }

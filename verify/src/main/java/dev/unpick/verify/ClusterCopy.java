@@ -64,7 +64,7 @@ public final class ClusterCopy {
     long last = new CoordinatorArchive(coordinator).lastRepair();
     long now = ChronoUnit.MICROS.between(Instant.EPOCH, time);
     Machine reader =
-        Machines.open(Catalog.COORDINATOR, catalog, Settings.defaults(""), coordinator, 0, now);
+        Machines.reader(catalog, Settings.defaults(""), coordinator, now);
     for (long id = 1; id <= last; id++) {
       reader.submit(id, new Control.ListRepairs(id + 1, 1), now);
     }

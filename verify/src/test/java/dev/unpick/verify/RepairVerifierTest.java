@@ -295,7 +295,7 @@ final class RepairVerifierTest {
     Group witness = unpick.cluster().group(Shop.LIST);
     witness.stop(0);
     billing.resumeFrom(unrepaired);
-    coordinator.resumeFrom(unamended);
+    coordinator.resumeWithoutPagesFrom(unamended);
     for (Group group : List.of(coordinator, billing, witness)) {
       unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
       group.start();
@@ -527,6 +527,21 @@ final class RepairVerifierTest {
   }
 
   @Test
+  void nothingIsLeftOutIfPagesHaveBroughtAnAmendmentBack() {
+    repair();
+    ActionId edit = shop.ann.set(shop.price, "jam", 9L).action();
+    Group coordinator = unpick.cluster().coordinator();
+    Group.Point before = coordinator.point();
+    unpick.decide(Ruling.Verdict.cancel(edit));
+    coordinator.resumeFrom(before);
+    coordinator.start();
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
+    assertThat(verify(shop.copyWith(shop.price, "jam", 6), null).result()).isEqualTo(Result.WRONG);
+  }
+
+  @Test
   void onlyWhatALostAmendmentHasReachedIsLeftOut() {
     repair();
     ActionId edit = shop.ann.set(shop.price, "jam", 9L).action();
@@ -589,7 +604,7 @@ final class RepairVerifierTest {
     Group coordinator = unpick.cluster().coordinator();
     Group.Point before = coordinator.point();
     orders.run();
-    coordinator.resumeFrom(before);
+    coordinator.resumeWithoutPagesFrom(before);
     coordinator.start();
     unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
   }

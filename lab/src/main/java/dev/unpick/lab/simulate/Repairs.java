@@ -203,7 +203,7 @@ final class Repairs {
     Group group = cluster.coordinator();
     long now = group.wallClock();
     Machine reader =
-        Machines.open(group.number(), cluster.catalog(), cluster.settings(), group.store(), 0, now);
+        Machines.reader(cluster.catalog(), cluster.settings(), group.store(), now);
     questions.forEach(question -> reader.submit(0, question, now));
     return reader.drain(now).outputs().stream()
         .filter(Output.Respond.class::isInstance)

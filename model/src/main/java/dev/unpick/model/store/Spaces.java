@@ -77,6 +77,17 @@ public final class Spaces {
   /** Ordered. The coordinator's copies of the moves that repairs have claimed. */
   public static final int MOVES = 25;
 
+  // A partition and the coordinator share no store, so these take numbers that only the other uses.
+
+  /** Ordered. In a partition, its copies of the coordinator's pages. */
+  public static final int KEPT_PAGES = MOVES;
+
+  /** Ordered. In the coordinator, the pages that too few partitions have yet. */
+  public static final int UNCOPIED_PAGES = SEARCH_OF_DECISIONS;
+
+  /** Ordered. In a resumed coordinator, the pages that it has got back. It is cleared whole. */
+  public static final int FETCHED_PAGES = SEARCH_OF_STEPS;
+
   private static final int FIRST_DRAFT = 32;
 
   private static final int FIRST_REVISIONS = 1 << 30;

@@ -47,6 +47,10 @@ final class Inbox {
   private final WriteStages stages;
   private final FairQueue commands;
   private final Deque<Arrival> messages = new ArrayDeque<>();
+
+  /** See {@link Envelope#isAboutKeptPages}. Each answers a message of this leader's own. */
+  private final Deque<byte[]> aboutKeptPages = new ArrayDeque<>();
+
   private final LookUpQueue lookUps;
   private final WaitingRoom.Line messageBytes;
   private Function<List<? extends Command>, CompletableFuture<?>> prefetch = _ -> KeyPrefetch.NONE;
@@ -97,7 +101,10 @@ final class Inbox {
 
   /** Returns whether the inbox is open. A message that finds no room is dropped. */
   synchronized boolean offer(byte[] message) {
-    if (open && messageBytes.admit(message.length)) {
+    if (open && Envelope.isAboutKeptPages(message)) {
+      aboutKeptPages.add(message);
+      wake();
+    } else if (open && messageBytes.admit(message.length)) {
       if (Envelope.isLookUp(message)) {
         lookUps.add(message, System.nanoTime());
       } else {
@@ -127,6 +134,9 @@ final class Inbox {
   }
 
   synchronized byte @Nullable [] pollMessage() {
+    if (!aboutKeptPages.isEmpty()) {
+      return aboutKeptPages.remove();
+    }
     Arrival oldest = messages.poll();
     return oldest == null ? null : released(oldest.message);
   }
@@ -158,7 +168,7 @@ final class Inbox {
   }
 
   synchronized long nanosUntilDue() {
-    return messages.isEmpty() && lookUps.isEmpty() ? commands.nanosUntilDue(System.nanoTime()) : 0;
+    return messages.isEmpty() && aboutKeptPages.isEmpty() && lookUps.isEmpty() ? commands.nanosUntilDue(System.nanoTime()) : 0;
   }
 
   /** Has the next arrival wake the owner, unless something is waiting already. */

@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import java.time.Instant;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
@@ -14,15 +15,38 @@ record AfterRollCall(
     Redos redos,
     ReportValidator reports,
     EarlyBlocks earlyBlocks,
-    Orders orders) {
+    Orders orders,
+    WebhookStore webhooks) {
   private static final Control.Author AUTHOR =
       new Control.Author(
-          "$unpick",
-          "The coordinator was resumed, and may have lost its latest orders. Whom they had blocked"
-              + " stays blocked. Give them again",
-          "");
+          "$unpick", "The coordinator was resumed. Its question lists what may be lost", "");
+
+  /** Those orders leave no trace, so every resume is told of. */
+  private static final String WHOLE =
+      "The coordinator has got its orders back from the partitions after its resume of %s. It can"
+          + " lack only the last, if no partition was in touch with it when they were given";
+
+  private static final String NOT_WHOLE =
+      "The coordinator may have lost what it was told last before its resume of %s: plans,"
+          + " webhooks, and audit entries, such as who settled or released an outside effect";
 
   void run(RollCall.Findings findings, long now) {
+    if (!findings.isWhole) {
+      allowForLostOrders(findings, now);
+    }
+    reports.heedLosses(now);
+    earlyBlocks.giveAll(order -> orders.take(order, now));
+    recordStrayBlocks(now);
+    if (findings.followsAResume) {
+      Instant time = HistoryLost.time(repairStore.coordinatorState().lineage * 1000);
+      tell((findings.isWhole ? WHOLE : NOT_WHOLE).formatted(time), now);
+    }
+    for (String name : webhooks.forgetLost()) {
+      tell("The coordinator has lost the webhook %s. Add it again".formatted(name), now);
+    }
+  }
+
+  private void allowForLostOrders(RollCall.Findings findings, long now) {
     if (findings.redoFrom != null) {
       Repair redo =
           redos.begin(findings.redoFrom, findings.principals, findings.unrecorded, Map.of(), now);
@@ -38,12 +62,6 @@ record AfterRollCall(
               repair.principalsOf(Ruling.Reinstate.class), findings.principals)) {
         repairStore.reinstated().loseTrackOf(repair, now);
       }
-    }
-    reports.heedLosses(now);
-    earlyBlocks.giveAll(order -> orders.take(order, now));
-    recordStrayBlocks(now);
-    if (findings.followsAResume) {
-      tellOfTheResume(now);
     }
   }
 
@@ -71,17 +89,13 @@ record AfterRollCall(
     }
   }
 
-  /** Some orders leave no trace that a partition could report, so every resume is told of. */
-  private void tellOfTheResume(long now) {
+  /** Adds a note to the latest question about a loss that is open, or to a new one. */
+  private void tell(String note, long now) {
     long asker =
         repairStore.questions().openByRepair().keySet().stream()
             .filter(id -> repairStore.questions().isOpen(LossQuestions.of(id)))
             .reduce((_, later) -> later)
             .orElseGet(() -> newRecord(now));
-    String note =
-        ("The coordinator may have lost what it was told last before its resume of %s: plans,"
-                + " webhooks, and audit entries, such as who settled or released an outside effect")
-            .formatted(HistoryLost.time(repairStore.coordinatorState().lineage * 1000));
     repairStore.questions().add(LossQuestions.of(asker), null, note, now);
   }
 

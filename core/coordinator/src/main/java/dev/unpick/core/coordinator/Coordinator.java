@@ -1,5 +1,7 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.state.Register;
+import dev.unpick.core.books.EarlyOrder;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
@@ -94,6 +96,9 @@ public final class Coordinator implements Machine {
   private final RollCall rollCall;
   private final EarlyBlocks earlyBlocks;
 
+  /** Null in a reader, whose answers wait for nothing. */
+  private final @Nullable Copying copying;
+
   /** By epoch. */
   private final Map<Long, RepairProgress> courses = new TreeMap<>();
 
@@ -101,11 +106,22 @@ public final class Coordinator implements Machine {
 
   private boolean news;
 
+  /** It answers questions about a store in its first drain. Its batches must not be applied. */
+  public static Machine reader(Catalog catalog, Settings settings, Store store, long now) {
+    return new Coordinator(catalog, settings, store, 0, now, false);
+  }
+
   public Coordinator(Catalog catalog, Settings settings, Store store, long term, long now) {
+    this(catalog, settings, store, term, now, true);
+  }
+
+  private Coordinator(
+      Catalog catalog, Settings settings, Store store, long term, long now, boolean leads) {
     this.catalog = catalog;
     int caches = 1 + catalog.partitionCount() / PARTITIONS_PER_CACHE;
     staging = new Staging(store, term, Math.multiplyExact(caches, settings.cacheEntries()));
     relayStore = new RelayStore(staging, post);
+    staging.relyOnlyOn(Books::include);
     repairStore = new RepairStore(staging);
     topology =
         new TopologyStore(staging, Safeguards.of(settings.approvals(), settings.retention()));
@@ -181,13 +197,39 @@ public final class Coordinator implements Machine {
     if (lastRestore.wasUneven() && lastRestore.holdsEffects()) {
       rollCall.openFor(lastRestore.lineage());
     }
+    copying = leads ? new Copying(staging, post, reports, reportValidator.beginTenure(), now) : null;
+    takeOver(Rebuild.in(staging), now);
     schedule();
+  }
+
+  /** The first leader after {@link Rebuilding} opens the roll call, and gives the saved orders. */
+  private void takeOver(Register<Rebuild> stored, long now) {
+    Rebuild rebuild = stored.get();
+    if (rebuild.stage != Rebuild.Stage.APPLIED) {
+      return;
+    }
+    long lastLineage = repairStore.coordinatorState().lineage;
+    reportValidator.resumed(Math.max(rebuild.lineage, lastLineage + 1), rebuild.isWhole);
+    for (EarlyOrder early : rebuild.orders) {
+      try {
+        // The pages have those of an earlier resume, if they have that resume.
+        if (early.lineage() == rebuild.lineage || early.lineage() > lastLineage) {
+          var _ = orders.take(early.order(), now);
+        }
+      } catch (Refusal _) {
+        // It waits for the end of the roll call, or its refusal is stored under its key.
+      }
+    }
+    stored.set(rebuild.over());
   }
 
   @Override
   public void submit(long ticket, Command command, long now) {
     reports.listening().advance(now);
     unread.readAll(now);
+    if (copying != null) {
+      copying.expect(ticket, command);
+    }
     if (command instanceof Control control) {
       if (desk.submit(ticket, control, now)) {
         schedule();
@@ -260,13 +302,21 @@ public final class Coordinator implements Machine {
     if (Bundle.is(message)) {
       Bundle bundle = Bundle.CODEC.decode(message);
       nodes.take(bundle, now);
-      bundle.items().forEach(item -> receive(Envelope.CODEC.decode(item.envelope()), now));
+      for (Bundle.Item item : bundle.items()) {
+        receive(Envelope.CODEC.decode(item.envelope()), bundle.node(), now);
+      }
+      if (copying != null) {
+        bundle.leading().forEach(partition -> copying.hear(partition, bundle.node(), now));
+      }
     } else {
-      receive(Envelope.CODEC.decode(message), now);
+      receive(Envelope.CODEC.decode(message), "", now);
     }
   }
 
-  private void receive(Envelope envelope, long now) {
+  private void receive(Envelope envelope, String node, long now) {
+    if (copying != null) {
+      copying.take(envelope, node, now);
+    }
     if (!reportValidator.check().admit(envelope, now)) {
       return;
     }
@@ -309,11 +359,6 @@ public final class Coordinator implements Machine {
   }
 
   @Override
-  public void resumed(long lineage, long partedMicros, long now) {
-    reportValidator.resumed(lineage);
-  }
-
-  @Override
   public void tick(long now) {
     readSets.tick(now);
   }
@@ -334,8 +379,11 @@ public final class Coordinator implements Machine {
       step(now);
     }
     desk.answerOrders(now);
-    reportValidator.check().stampMessages();
-    return nodes.bundle(post.drain(staging.seal()), now);
+    if (copying == null) {
+      return post.drain(staging.seal());
+    }
+    long lineage = Math.max(repairStore.coordinatorState().lineage, lastRestore.lineage());
+    return nodes.bundle(copying.drain(lineage, reportValidator.check()::stampMessages, now), now);
   }
 
   private long pauseMicros() {
@@ -353,7 +401,7 @@ public final class Coordinator implements Machine {
     news = false;
     RollCall.Findings findings = rollCall.close();
     if (findings != null) {
-      new AfterRollCall(repairStore, redos, reportValidator, earlyBlocks, orders)
+      new AfterRollCall(repairStore, redos, reportValidator, earlyBlocks, orders, webhooks)
           .run(findings, now);
       endorsements.dropRevoked();
       // What a report sets off has waited, and an unchanged one would not be sent again.
@@ -445,5 +493,8 @@ public final class Coordinator implements Machine {
   @Override
   public void committed(long batch) {
     staging.committed(batch);
+    if (copying != null) {
+      copying.committed(batch);
+    }
   }
 }

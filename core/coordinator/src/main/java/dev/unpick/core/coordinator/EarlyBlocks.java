@@ -24,6 +24,10 @@ import java.util.stream.Stream;
  * partition shows that its author was revoked, the block is lifted.
  */
 final class EarlyBlocks {
+  static final String SAVED =
+      "The revocation is saved, and each partition that reports refuses its agents. Its repair"
+          + " begins when all have";
+
   private static final int MOST_ORDERS = 10_000;
 
   private final StateTable<Integer, Control.Revoke> stored;
@@ -45,10 +49,15 @@ final class EarlyBlocks {
   }
 
   boolean has(Control.Revoke order) {
+    return has(orders, order);
+  }
+
+  static boolean has(List<Control.Revoke> orders, Control.Revoke order) {
     return orders.stream().anyMatch(other -> other.asGiven().equals(order.asGiven()));
   }
 
-  void add(Control.Revoke order) {
+  /** Throws unless an order may join others. */
+  static void requireRoom(List<Control.Revoke> orders, Control.Revoke order) {
     Control.Author author = order.author();
     for (Control.Revoke other : orders) {
       if (!author.idempotencyKey().isEmpty()
@@ -61,6 +70,10 @@ final class EarlyBlocks {
         orders.size() < MOST_ORDERS,
         Problem.OVERLOADED,
         MOST_ORDERS + " revocations wait for the partitions to report, so this blocks nobody yet");
+  }
+
+  void add(Control.Revoke order) {
+    requireRoom(orders, order);
     stored.put(orders.size(), order);
     orders.add(order);
     enforcedIn = -1;

@@ -2,6 +2,7 @@ package dev.unpick.core.coordinator;
 
 import static dev.unpick.core.coordinator.Orders.require;
 
+import java.util.function.Predicate;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.state.Staging;
@@ -123,14 +124,18 @@ final class FirstAnswers {
 
   /** Throws unless an author may give a new order now. */
   void admit(Control.Author author, Meanwhile meanwhile) {
-    require(
-        !author.reason().isBlank() && author.reason().length() <= REASON_CHARS,
-        Problem.BAD_REQUEST,
-        "Give a reason of 1 to " + REASON_CHARS + " characters");
+    requireReason(author);
     if (rollCall.isOpen()) {
       throw rollCall.notYet(meanwhile.act());
     }
     requireUnrevoked(author);
+  }
+
+  static void requireReason(Control.Author author) {
+    require(
+        !author.reason().isBlank() && author.reason().length() <= REASON_CHARS,
+        Problem.BAD_REQUEST,
+        "Give a reason of 1 to " + REASON_CHARS + " characters");
   }
 
   /** The repair that an author's key has made or changed, with any content. */
@@ -171,10 +176,18 @@ final class FirstAnswers {
    * call has closed, the early blocks are of orders that came after the one in hand.
    */
   void requireUnrevoked(Control.Author author) {
+    requireUnrevoked(
+        author,
+        name -> {
+          PrincipalState state = repairStore.stateOf(name);
+          return (rollCall.isOpen() ? state : state.withoutEarlyBlock()).isBlocked();
+        });
+  }
+
+  static void requireUnrevoked(Control.Author author, Predicate<String> isBlocked) {
     for (String name : Authority.namesOf(author)) {
-      PrincipalState state = repairStore.stateOf(name);
       require(
-          !(rollCall.isOpen() ? state : state.withoutEarlyBlock()).isBlocked(),
+          !isBlocked.test(name),
           Problem.REVOKED,
           name + " is revoked. Another operator must give this order");
     }

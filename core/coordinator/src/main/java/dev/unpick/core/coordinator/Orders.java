@@ -26,6 +26,7 @@ final class Orders {
 
   private final FirstAnswers answers;
   private final EarlyBlocks earlyBlocks;
+  private final Catalog catalog;
 
   Orders(
       Staging staging,
@@ -43,6 +44,7 @@ final class Orders {
     this.standing = standing;
     this.answers = answers;
     this.earlyBlocks = earlyBlocks;
+    this.catalog = catalog;
     courses = new RepairOrders(repairStore, reversals, second, views);
     principals = new PrincipalOrders(repairStore, moments, courses, catalog, answers.results());
     verdicts = new VerdictOrders(staging, repairStore, catalog);
@@ -159,11 +161,10 @@ final class Orders {
     // A refusal of a repeat would be stored, and would then end the order that was saved.
     if (!earlyBlocks.has(order)) {
       answers.requireUnrevoked(order.author());
-      principals.check(order);
+      PrincipalOrders.check(order, catalog);
       earlyBlocks.add(order);
     }
-    return "The revocation is saved, and each partition that reports refuses its agents. Its repair"
-        + " begins when all have";
+    return EarlyBlocks.SAVED;
   }
 
   static void require(boolean condition, Problem problem, String detail) {

@@ -48,7 +48,7 @@ final class PrincipalOrders {
     this.known = known;
   }
 
-  void check(Control.Revoke command) {
+  static void check(Control.Revoke command, Catalog catalog) {
     requireSome(command.revocations());
     for (Ruling.Revoke revocation : command.revocations()) {
       require(
@@ -60,13 +60,13 @@ final class PrincipalOrders {
           Problem.BAD_REQUEST,
           "The time range ends before it starts");
       if (revocation.only() != null) {
-        check(revocation.only());
+        check(revocation.only(), catalog);
       }
     }
   }
 
   Repair revoke(Control.Revoke command, long now) {
-    check(command);
+    check(command, catalog);
     String content = "revoke " + Hashes.of(0, Json.write(command.revocations()));
     Repair repair = twin(content);
     if (repair == null || !standsWhole(repair)) {
@@ -250,7 +250,7 @@ final class PrincipalOrders {
   }
 
   /** A name that is mistyped would match nothing, and leave the damage in place. */
-  private void check(Selector only) {
+  private static void check(Selector only, Catalog catalog) {
     String name = only.service();
     String handler = only.handler();
     String prefix = only.keyPrefix();

@@ -54,13 +54,7 @@ final class RepairStore {
   long reviewedFrom;
 
   RepairStore(Staging staging) {
-    coordinatorState =
-        staging.register(
-            Spaces.META,
-            Tables.Meta.COORDINATOR_STATE,
-            Codec.json(CoordinatorState.class),
-            new CoordinatorState());
-
+    coordinatorState = stateIn(staging);
     stored = staging.table(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Repair.CODEC);
     revocations = new RevocationLog(staging);
     verdicts = new Verdicts(staging, id -> Objects.requireNonNull(find(id)));
@@ -79,6 +73,14 @@ final class RepairStore {
         .get()
         .active
         .forEach(id -> active.note(Objects.requireNonNull(stored.get(id))));
+  }
+
+  static Register<CoordinatorState> stateIn(Staging staging) {
+    return staging.register(
+        Spaces.META,
+        Tables.Meta.COORDINATOR_STATE,
+        Codec.json(CoordinatorState.class),
+        new CoordinatorState());
   }
 
   /** To read. */

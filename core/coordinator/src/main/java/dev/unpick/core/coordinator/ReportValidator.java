@@ -72,27 +72,43 @@ final class ReportValidator {
         new LeaderTerms.Issued(
             repairStore.coordinatorState().lastEpoch, repairStore.coordinatorState().lastRepair, 0);
     tenures = new LeaderTerms(staging, Spaces.CONTROL, term, issued, now);
-    // Only a report says enough about what the coordinator has lost, so the listener is deaf.
     check =
         new HistoryCheck(
             staging,
             post,
             tenures,
             () -> repairStore.coordinatorState().lastRepair,
-            new HistoryCheck.Listener() {});
+            new HistoryCheck.Listener() {
+              /** A keeper may have heard of an order that no directive has followed. */
+              @Override
+              public void lost(int witness, Lineage.Stamp heard, long now) {
+                doubtTheBooks();
+              }
+            });
     heeded = repairStore.heededLosses();
     lostRevocations = new LostRevocations(staging, repairStore.revocations());
   }
 
-  void resumed(long lineage) {
+  /** Call it once after a resume, when the pages that are left have been applied. */
+  void resumed(long lineage, boolean isWhole) {
+    boolean wasWhole = rollCall.isWhole();
     lostRevocations.resumed(lineage);
-    // The partitions that could show what is lost may be down.
-    if (lineage > repairStore.coordinatorState().lineage) {
-      repairStore.amend().lineage = lineage;
-      rollCall.openFor(lineage);
-      rollCall.open().followsAResume = true;
-      repairStore.amend().losses++;
+    repairStore.amend().lineage = lineage;
+    repairStore.amend().losses++;
+    rollCall.openFor(lineage);
+    rollCall.open().followsAResume = true;
+    rollCall.open().isWhole = isWhole && wasWhole;
+  }
+
+  private void doubtTheBooks() {
+    if (rollCall.isOpen()) {
+      rollCall.open().isWhole = false;
     }
+  }
+
+  /** Its first stamp changes the books, so this must come before a leader's first seal. */
+  long beginTenure() {
+    return tenures.stamp(0).tenure();
   }
 
   Lineage.Mandate mandateFor(int partition) {
@@ -122,6 +138,7 @@ final class ReportValidator {
         erasures.askAboutLost(footing, repairStore, now);
       }
       if (footing.lossFoundAt() > heeded.of(partition).foundAt()) {
+        doubtTheBooks(); // The last pages may have been only there.
         lossReports.add(new LossReports.Loss(partition, report, footing), now);
         heedLosses(now);
       }
@@ -250,6 +267,7 @@ final class ReportValidator {
     repairStore.amend().wentBackMicros = now;
     RollCall.Findings findings = rollCall.open(); // Nobody may have announced the loss.
     findings.lastKeptRepair = lastKept;
+    findings.isWhole = false;
     changed.forEach(state -> findings.principals.add(state.principal()));
     // Gossip may have brought this partition the rulings of repairs that it has not seen.
     boolean ruled =

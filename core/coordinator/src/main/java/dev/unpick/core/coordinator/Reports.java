@@ -95,9 +95,25 @@ final class Reports {
             Tables.Control.CALLEES,
             partition -> Keys.of(partition.longValue()),
             Callees.CODEC);
-    enlisted = staging.register(Spaces.CONTROL, Tables.Control.ENLISTED, Codec.NUMBER, 0L);
+    enlisted = enlisted(staging);
     for (int partition : partitions()) {
       line(partition).report = stored.get(partition);
+    }
+  }
+
+  private static Register<Long> enlisted(Staging staging) {
+    return staging.register(Spaces.CONTROL, Tables.Control.ENLISTED, Codec.NUMBER, 0L);
+  }
+
+  /** How many partitions have ever been directed. */
+  static int enlistedIn(Staging staging) {
+    return Math.toIntExact(enlisted(staging).get());
+  }
+
+  /** Deletes the stored reports, since they are older than books that have been rebuilt. */
+  static void forgetAll(Staging staging, int partitions) {
+    for (int partition = 1; partition <= partitions; partition++) {
+      staging.put(Spaces.CONTROL, Staging.tagged(Tables.Control.REPORTS, Keys.of(partition)), null);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.model.Catalog;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
@@ -42,6 +43,9 @@ final class RollCall {
     boolean unrecorded;
 
     boolean followsAResume;
+
+    /** Whether pages have given the books back, and nothing suggests that any are missing. */
+    boolean isWhole;
   }
 
   /**
@@ -69,11 +73,18 @@ final class RollCall {
     return stored.get().open != null;
   }
 
+  /** See {@link Findings#isWhole}. */
+  boolean isWhole() {
+    Findings findings = stored.get().open;
+    return findings == null || findings.isWhole;
+  }
+
   /** Opens it for a resume or a restore, once. Whoever was heard before that is asked again. */
   void openFor(long lineage) {
     if (lineage > stored.get().lineage) {
       Findings findings = open();
       findings.heard.clear();
+      findings.isWhole = false;
       stored.set(new Stored(lineage, findings));
     }
   }
@@ -125,10 +136,14 @@ final class RollCall {
     Collection<Integer> heard = findings == null ? List.of() : findings.heard;
     List<Integer> unheard =
         reports.partitions().stream().filter(it -> !heard.contains(it)).toList();
+    return notYet(reports.catalog(), unheard, meanwhile);
+  }
+
+  static Refusal notYet(Catalog catalog, Collection<Integer> unheard, String meanwhile) {
     String names =
         unheard.stream()
             .limit(MOST_NAMED)
-            .map(reports.catalog()::groupName)
+            .map(catalog::groupName)
             .collect(Collectors.joining(", "));
     if (unheard.size() > MOST_NAMED) {
       names += " and " + (unheard.size() - MOST_NAMED) + " more";

@@ -130,6 +130,17 @@ final class WebhookStore {
     return next;
   }
 
+  /** Returns those whose additions pages have brought back. No page has their secrets. */
+  List<String> forgetLost() {
+    List<String> lost =
+        additions.all(Tables.Webhooks.ADDITIONS).stream()
+            .map(found -> new String(Staging.untagged(found.key()), UTF_8))
+            .filter(name -> byName.get(name) == null)
+            .toList();
+    lost.forEach(name -> additions.put(name, null));
+    return lost;
+  }
+
   private List<Subscription> all() {
     return byName.all(Tables.Webhooks.BY_NAME).stream().map(StateTable.Found::value).toList();
   }

@@ -1,5 +1,7 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.books.Sheet;
+import dev.unpick.core.books.BookMessage;
 import com.sun.management.ThreadMXBean;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
@@ -45,6 +47,10 @@ final class BusyCluster {
   private final MemoryStore store = new MemoryStore();
   private final Coordinator coordinator;
   private final Queue<Arrival> inbox = new ArrayDeque<>();
+
+  /** A node passes these in first, and a keeper's commit takes less than a turn. */
+  private final Queue<byte[]> aboutKeptPages = new ArrayDeque<>();
+
   private @Nullable Reply reply;
   long now = 1_893_456_000_000_000L;
 
@@ -83,7 +89,11 @@ final class BusyCluster {
           coordinator.submit(1, order, now);
           return order;
         });
+    reply = null;
     drain();
+    while (reply == null) {
+      runFor(TURN_MICROS);
+    }
     return ((Reply.Repairs) Objects.requireNonNull(reply)).repairs().getFirst();
   }
 
@@ -140,6 +150,11 @@ final class BusyCluster {
         case Output.Dispatch _ -> throw new AssertionError("The coordinator has no effects");
       }
     }
+    if (!aboutKeptPages.isEmpty()) {
+      aboutKeptPages.forEach(message -> coordinator.receive(message, now));
+      aboutKeptPages.clear();
+      drain();
+    }
   }
 
   private void deliver(int partition, byte[] message) {
@@ -147,7 +162,18 @@ final class BusyCluster {
       if (frame instanceof Frame.Control control) {
         directives++;
         partitions.get(partition - 1).obey(ControlCodec.DIRECTIVE.decode(control.bytes()), now);
+      } else if (frame instanceof Frame.Books(BookMessage.Keep keep)) {
+        acknowledge(partition, keep);
       }
+    }
+  }
+
+  private void acknowledge(int partition, BookMessage.Keep keep) {
+    int node = (partition - 1) / PER_NODE;
+    if (!lostNodes.contains(node)) {
+      Sheet last = keep.sheets().getLast();
+      Frame kept = new Frame.Books(new BookMessage.Kept(keep.after(), last.place(), last.id()));
+      aboutKeptPages.add(Envelope.CODEC.encode(new Envelope(partition, List.of(kept))));
     }
   }
 

@@ -81,6 +81,7 @@ public final class Aftermath {
   public List<String> blocked() {
     var all = new ArrayList<>(parts.revocations().blocked());
     all.addAll(unordered(Objects.requireNonNullElse(stored.get().kept, List.of())));
+    parts.bars().barred().stream().filter(name -> !all.contains(name)).forEach(all::add);
     return all;
   }
 

@@ -150,7 +150,7 @@ public final class Reported {
   }
 
   public void submit(long ticket, Command.Report report, long now) {
-    if (report.adapter().isAmong(parts.revocations().current()::isBlocked)) {
+    if (report.adapter().isAmong(parts::refuses)) {
       parts
           .post()
           .respond(

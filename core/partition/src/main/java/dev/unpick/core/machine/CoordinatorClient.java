@@ -1,5 +1,6 @@
 package dev.unpick.core.machine;
 
+import dev.unpick.core.link.Envelope;
 import dev.unpick.core.GossipPeers;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
@@ -68,6 +69,7 @@ final class CoordinatorClient {
   private final EarlierFailures earlierFailures;
   private final EarlierUndos earlierUndos;
   private final FollowUps followUps;
+  private final PageKeeper pages;
   private final ReportSender sender;
   private final Register<List<Long>> withheld;
   private long reports;
@@ -115,6 +117,7 @@ final class CoordinatorClient {
     earlierUndos = new EarlierUndos(parts, this::requestVerdict);
     this.reviews = reviews;
     followUps = new FollowUps(staging);
+    pages = new PageKeeper(parts);
     sender = new ReportSender(parts.post(), repairs, gate);
     withheld = staging.register(Spaces.META, Tables.Meta.WITHHELD, Codec.NUMBERS, List.of());
 
@@ -155,7 +158,7 @@ final class CoordinatorClient {
   }
 
   boolean isBlocked(String principal) {
-    return revocations.current().isBlocked(principal);
+    return parts.refuses(principal);
   }
 
   void gossipWith(GossipPeers peers) {
@@ -196,6 +199,11 @@ final class CoordinatorClient {
     if (message instanceof ReviewMessage.Brief brief) {
       sender.hurry(reviews.follow(brief, lapse.before(), now));
     }
+  }
+
+  /** See {@link PageKeeper#take}. */
+  boolean takePages(Envelope envelope, long now) {
+    return pages.take(envelope, now);
   }
 
   /** The last report is outdated, or the coordinator has dropped it for its stamps. */
@@ -240,8 +248,7 @@ final class CoordinatorClient {
       reportAgain();
       return;
     }
-    gossip.directed(now);
-    parts.erased().directed(now);
+    directed(now);
     var _ = lastRestore.takeLaterOrders();
     storedCallees = directive.callees();
     furthestClock = directive.furthestClock();
@@ -303,6 +310,7 @@ final class CoordinatorClient {
       SentPostings.expireBefore(parts.staging(), standing.horizon());
 
       outbox.expire(standing.horizon());
+      pages.dropBefore(standing.horizon());
       parts.questions().expireBefore(lapse.listsFrom());
       parts.flows().expireBefore(standing.horizon());
     }
@@ -334,11 +342,16 @@ final class CoordinatorClient {
 
   void hear(Frame.Unchanged directive, long now) {
     if (directive.last().equals(followed)) {
-      gossip.directed(now);
-      parts.erased().directed(now);
+      directed(now);
     } else {
       parts.post().send(Catalog.COORDINATOR, new Frame.Missed());
     }
+  }
+
+  private void directed(long now) {
+    gossip.directed(now);
+    parts.erased().directed(now);
+    parts.bars().lift();
   }
 
   /** Partitions that a wrong clock has left far ahead would refuse this one's receipts as stale. */

@@ -225,6 +225,9 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   public void receive(byte[] message, long now) {
     noticePause(now);
     Envelope envelope = Envelope.CODEC.decode(message);
+    if (envelope.from() == Catalog.COORDINATOR && !coordinatorClient.takePages(envelope, now)) {
+      return;
+    }
     // A service that this node has not loaded yet resends.
     if (envelope.from() <= parts.catalog().partitionCount() && recovery.admit(envelope, now)) {
       receive(envelope, now);
@@ -289,6 +292,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
         }
         case Frame.Unchanged directive -> coordinatorClient.hear(directive, now);
         case Frame.Store _ -> coordinatorClient.store();
+        case Frame.Books _ -> {} // It has been taken before the stamps were checked.
         case Frame.Missed _ -> {} // Only the coordinator is told that.
         case Frame.Recall recall ->
             coordinatorClient.recall(Lineage.Recall.CODEC.decode(recall.bytes()));

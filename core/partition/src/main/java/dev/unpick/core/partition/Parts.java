@@ -49,6 +49,7 @@ public record Parts(
     Readers readers,
     RuleCells ruleCells,
     RevocationLog revocations,
+    EarlyBars bars,
     Coverage coverage,
     LastLoss loss,
     QuestionLists questions,
@@ -69,6 +70,7 @@ public record Parts(
     var readers = new Readers(staging, clock);
     var loss = new LastLoss(staging, clock.read());
     var executor = new Executor(catalog, service, settings);
+    var revocations = new RevocationLog(staging);
     return new Parts(
         id,
         term,
@@ -92,7 +94,8 @@ public record Parts(
         new WaitingCalls(staging),
         readers,
         new RuleCells(staging),
-        new RevocationLog(staging),
+        revocations,
+        new EarlyBars(staging, revocations),
         new Coverage(staging, clock),
         loss,
         new QuestionLists(staging, clock::read),
@@ -106,6 +109,11 @@ public record Parts(
                     : Readers.keptUntil(at),
             loss::awaitsBlocks),
         workers);
+  }
+
+  /** Whether a principal's requests are refused. */
+  public boolean refuses(String principal) {
+    return revocations.current().isBlocked(principal) || bars.barred().contains(principal);
   }
 
   public FlowStore flows() {

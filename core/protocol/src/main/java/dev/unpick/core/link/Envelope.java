@@ -1,5 +1,7 @@
 package dev.unpick.core.link;
 
+import dev.unpick.model.Catalog;
+import dev.unpick.core.books.BookMessage;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage.Stamp;
@@ -14,11 +16,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The frames from one group to another in one drain.
  *
- * @param stamps null if the frames are all {@linkplain Frame.Early early}
+ * @param stamps null if the frames are all {@linkplain Frame.Early early}, or about pages
  */
 public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
   private static final int FORMAT = 4;
   private static final int FETCH = 2;
+  private static final int BOOKS = 40;
 
   public static final Codec<Envelope> CODEC =
       new Codec<>(
@@ -70,13 +73,29 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
 
   /** Whether an encoded message needs no commit, and begins with a fetch. It reads a few bytes. */
   public static boolean isLookUp(byte[] message) {
+    return isUnstamped(message, FETCH);
+  }
+
+  /**
+   * Whether a partition's encoded message says that it has kept some pages. All that the
+   * coordinator sends waits for those, so they must not queue behind reports.
+   */
+  public static boolean isAboutKeptPages(byte[] message) {
+    return isUnstamped(message, BOOKS) && !isFromCoordinator(message);
+  }
+
+  private static boolean isFromCoordinator(byte[] message) {
+    return new Decoder(message).expectFormat("message", FORMAT).count() == Catalog.COORDINATOR;
+  }
+
+  private static boolean isUnstamped(byte[] message, int firstTag) {
     var in = new Decoder(message);
     try {
       return in.number() == FORMAT
           && in.count() >= 0
           && !in.flag()
           && in.count() > 0
-          && in.number() == FETCH;
+          && in.number() == firstTag;
     } catch (IllegalArgumentException _) {
       return false; // Whoever decodes it says what is wrong.
     }
@@ -128,6 +147,7 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
               .accept(out.number(32).number(f.clock()).number(f.pinClock()), f.last());
       case Frame.Missed _ -> out.number(33);
       case Frame.Store _ -> out.number(34);
+      case Frame.Books f -> BookMessage.write(out.number(BOOKS), f.message());
       case Frame.Relayed f -> RelayMessage.write(out.number(30), f.message());
       case Frame.Callers f -> out.number(17).number(f.page()).list(f.callers(), Encoder::position);
       case Frame.LostCallers f ->
@@ -188,6 +208,7 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
       }
       case 33 -> new Frame.Missed();
       case 34 -> new Frame.Store();
+      case BOOKS -> new Frame.Books(BookMessage.read(in));
       default -> throw Decoder.unknown("frame", tag);
     };
   }

@@ -1,5 +1,6 @@
 package dev.unpick.core.link;
 
+import dev.unpick.core.books.BookMessage;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Version;
 import dev.unpick.model.Cells;
@@ -119,6 +120,9 @@ public sealed interface Frame {
 
   /** Has a partition commit what it has only in memory. */
   record Store() implements Frame {}
+
+  /** Copies of the coordinator's books, or a word about them. */
+  record Books(BookMessage message) implements Frame {}
 
   /** The partition lacks the directive that is unchanged. */
   record Missed() implements Frame {}

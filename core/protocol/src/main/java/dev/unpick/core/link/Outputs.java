@@ -1,5 +1,6 @@
 package dev.unpick.core.link;
 
+import dev.unpick.core.books.BookMessage;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.model.api.Attempt;
@@ -33,6 +34,7 @@ public final class Outputs {
     hasReads |=
         frame instanceof Frame.Fetched
             || frame instanceof Frame.LostCallers
+            || frame instanceof Frame.Books(BookMessage.Found _)
             || (frame instanceof Frame.Align align && align.answers() != 0);
   }
 
@@ -44,6 +46,20 @@ public final class Outputs {
   /** Closes the messages so far. Call it last before a seal. */
   public void stamp(IntFunction<Envelope.Stamps> stamps) {
     outputs.addAll(take(frames, (to, list) -> new Envelope(group, stamps.apply(to), list)));
+  }
+
+  /** The same, for a machine that has no history to name. */
+  public void closeUnstamped() {
+    outputs.addAll(take(frames, (_, list) -> new Envelope(group, list)));
+  }
+
+  /** Sends a frame in a message of its own, which has no stamps. */
+  public void sendApart(int to, Frame frame) {
+    outputs.add(new Output.Send(to, Envelope.CODEC.encode(new Envelope(group, List.of(frame)))));
+  }
+
+  public boolean hasMessageFor(int to) {
+    return frames.containsKey(to);
   }
 
   /** Takes the frames of a kind out of the open message to a group. */

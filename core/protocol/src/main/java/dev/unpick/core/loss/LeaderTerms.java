@@ -92,7 +92,7 @@ public final class LeaderTerms {
       stamped = true;
       latest.set(latest.get());
     }
-    return new Stamp(own, staging.coveringBatch(), mark);
+    return new Stamp(own, staging.reliedBatch(), mark);
   }
 
   /** Tells this leader from all others. */

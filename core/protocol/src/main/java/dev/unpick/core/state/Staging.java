@@ -56,10 +56,17 @@ public final class Staging {
   private long sealed;
   private long open;
   private long committed;
+  private @Nullable Scope relied;
+  private long reliedBatch;
   private boolean changed;
   private boolean postponed;
 
   private record Tag(int space, char letter) {}
+
+  /** Some keys of a store. */
+  public interface Scope {
+    boolean includes(int space, byte[] key);
+  }
 
   public Staging(Store store, long term, int cacheEntries) {
     this(store, term, cacheEntries, () -> Long.MAX_VALUE);
@@ -151,8 +158,7 @@ public final class Staging {
   /** Deletes a whole space. Its tables must not be used again. */
   public void drop(int space) {
     release(space);
-    clears.add(new Batch.Clear(space, null));
-    changed = true;
+    clear(new Batch.Clear(space, null));
   }
 
   /** Forgets the tables of a space, all of whose changes are committed. */
@@ -166,13 +172,18 @@ public final class Staging {
   public void put(int space, byte[] key, byte @Nullable [] value) {
     puts.add(new Batch.Put(space, key, value));
     hold(value == null ? 0 : value.length);
-    changed = true;
+    markChanged(space, key);
   }
 
   /** Deletes the keys below a bound. Caches may still show them, so nobody asks for them again. */
   public void clearBelow(int space, byte[] bound) {
-    clears.add(new Batch.Clear(space, bound));
-    changed = true;
+    clear(new Batch.Clear(space, bound));
+  }
+
+  /** The same for a range that no table has. */
+  public void clear(Batch.Clear range) {
+    clears.add(range);
+    markChanged(range.space(), new byte[0]);
   }
 
   public void append(Batch.Append record) {
@@ -227,8 +238,21 @@ public final class Staging {
     return rewrittenBytes;
   }
 
-  void markChanged() {
+  void markChanged(int space, byte[] key) {
     changed = true;
+    if (relied != null && reliedBatch != open && relied.includes(space, key)) {
+      reliedBatch = open;
+    }
+  }
+
+  /** Says that other groups rely on only some keys, and so miss nothing if the rest are lost. */
+  public void relyOnlyOn(Scope scope) {
+    relied = scope;
+  }
+
+  /** The batch that has, or will have, every change so far that other groups rely on. */
+  public long reliedBatch() {
+    return relied == null ? coveringBatch() : reliedBatch;
   }
 
   /**

@@ -155,22 +155,21 @@ public final class StateTable<K, V> {
 
   /** Sets a key, or deletes it if the value is null. */
   public void put(K key, @Nullable V value) {
-    putLazily(key, value);
-    staging.markChanged();
+    staging.markChanged(space, change(key, value, true));
   }
 
   /** Sets a key that is known to be missing, so deleting it in the same batch costs nothing. */
   public void create(K key, V value) {
-    change(key, value, false);
-    staging.markChanged();
+    staging.markChanged(space, change(key, value, false));
   }
 
   /** A change that is safe to lose. It joins the next batch, but does not cause one. */
   public void putLazily(K key, @Nullable V value) {
-    change(key, value, true);
+    var _ = change(key, value, true);
   }
 
-  private void change(K key, @Nullable V value, boolean mayBeStored) {
+  /** Returns the key as it is stored. */
+  private byte[] change(K key, @Nullable V value, boolean mayBeStored) {
     boolean certainlyNew = everPut != null && everPut.add(key);
     Slot<K, V> slot = certainlyNew ? null : cached(key);
     if (slot == null) {
@@ -189,6 +188,7 @@ public final class StateTable<K, V> {
       staging.prefetches().put(space, slot.bytes);
       staging.rewrite(QuotaMeter.excess(slot.weight));
     }
+    return slot.bytes;
   }
 
   /** The first entries of a range, as {@link #visit} finds them. Only for small values. */

@@ -40,12 +40,17 @@ public final class ValueFormat {
 
   /** Each batch of a conversion notes the one before the first of them, and itself. */
   public static void noteStep(Staging staging) {
-    List<Long> span = List.of(lastLeadersBatch(staging.store()), staging.openBatch());
+    noteStep(staging, lastLeadersBatch(staging.store()));
+  }
+
+  /** The same for a batch that brings the store to where another leader's batch had left it. */
+  public static void noteStep(Staging staging, long leadersBatch) {
+    List<Long> span = List.of(leadersBatch, staging.openBatch());
     staging.put(Spaces.META, new byte[] {Tables.Meta.CONVERSION}, Codec.NUMBERS.encode(span));
   }
 
   /**
-   * A store's last batch, but for those that have converted it since. They have a later term, so
+   * A store's last batch, but for those that have converted or rebuilt it since. They have a later term, so
    * they would seem to include all that the leader before them did.
    */
   public static long lastLeadersBatch(Store store) {

@@ -1,5 +1,6 @@
 package dev.unpick.core.upgrade;
 
+import dev.unpick.core.coordinator.CoordinatorLeader;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Settings;
 import dev.unpick.core.coordinator.Coordinator;
@@ -27,7 +28,18 @@ public final class Machines {
     return open(group, catalog, settings, store, term, now, Workers.INLINE);
   }
 
-  /** The same, with somewhere else than its own thread to run a repair's jobs. */
+  /**
+   * A coordinator that only answers questions about a store, in its first drain. Its batches must
+   * not be applied.
+   */
+  public static Machine reader(Catalog catalog, Settings settings, Store coordinator, long now) {
+    ValueFormat.requireLeadable(coordinator);
+    return ValueFormat.isOutdated(coordinator)
+        ? open(Catalog.COORDINATOR, catalog, settings, coordinator, 0, now)
+        : Coordinator.reader(catalog, settings, coordinator, now);
+  }
+
+  /** Starts leading a group, with somewhere else than its own thread to run a repair's jobs. */
   public static Machine open(
       int group,
       Catalog catalog,
@@ -39,7 +51,7 @@ public final class Machines {
     ValueFormat.requireLeadable(store);
     if (!ValueFormat.isOutdated(store)) {
       return group == Catalog.COORDINATOR
-          ? new Coordinator(catalog, settings, store, term, now)
+          ? new CoordinatorLeader(catalog, settings, store, term, now)
           : new Partition(Parts.open(group, term, catalog, settings, store, workers), now);
     }
     var conversion = new Staging(store, term, settings.cacheEntries());

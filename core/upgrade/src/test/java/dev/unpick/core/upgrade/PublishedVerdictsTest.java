@@ -48,7 +48,7 @@ final class PublishedVerdictsTest {
       store.apply(requireNonNull(staging.seal()));
     }
 
-    var coordinator = new Coordinator(catalog, Settings.defaults("test"), store, 2, 100);
+    var coordinator = Coordinator.reader(catalog, Settings.defaults("test"), store, 100);
     coordinator.submit(1, new Control.Reopen(new Control.Author("olga", "Hasty", ""), 2), 100);
 
     var answer = (Output.Respond) coordinator.drain(100).outputs().getFirst();
@@ -105,7 +105,7 @@ final class PublishedVerdictsTest {
       store.apply(requireNonNull(staging.seal()));
     }
 
-    var coordinator = new Coordinator(catalog, Settings.defaults("test"), store, 99, 100);
+    var coordinator = Coordinator.reader(catalog, Settings.defaults("test"), store, 100);
     coordinator.submit(1, new Control.ListRepairs(13, 12), 100);
     var answer = (Output.Respond) coordinator.drain(100).outputs().getFirst();
     assertThat(((Reply.Repairs) answer.reply()).repairs())

@@ -1,0 +1,43 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.books.Sheet;
+import dev.unpick.core.state.ValueFormat;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
+
+/** The end of the chain of pages that a coordinator's store has applied. */
+public record LastSheet(long place, long id, long lineage) {
+  private static final byte[] KEY = {Tables.Control.LAST_SHEET};
+
+  static LastSheet of(Sheet sheet) {
+    return new LastSheet(sheet.place(), sheet.id(), sheet.lineage());
+  }
+
+  /** The first page follows an empty store, or the last batch of a release that made no pages. */
+  public static LastSheet in(Store store) {
+    byte[] stored = store.get(Spaces.CONTROL, KEY);
+    if (stored == null) {
+      return new LastSheet(0, ValueFormat.lastLeadersBatch(store), 0);
+    }
+    var in = new Decoder(stored);
+    return new LastSheet(in.number(), in.fixed(), in.number());
+  }
+
+  /**
+   * What the next sheet has as its {@link Sheet#previous}. A conversion makes no page, so a page
+   * fits only a store of its own format.
+   */
+  long link() {
+    return Hashes.of(Hashes.of(0, ValueFormat.CURRENT), id);
+  }
+
+  public Batch.Put asPut() {
+    byte[] value = new Encoder().number(place).fixed(id).number(lineage).toBytes();
+    return new Batch.Put(Spaces.CONTROL, KEY, value);
+  }
+}
