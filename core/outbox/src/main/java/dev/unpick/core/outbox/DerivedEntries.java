@@ -44,6 +44,9 @@ record DerivedEntries(OutboxStore store, Listings listings, Reconciler reconcile
       reconciler.reconcile(origin, now);
     }
     linked.words.ask(report.words.question());
+    // A lost history may have heard of this failure too, and made up for it.
+    Unheard here = store.unheardOf(entry.id);
+    linked.doubts.doubt(here == null ? report.doubts.unheard() : here);
     listings.open(linked, repair, sent);
     reconciler.reconcile(linked, now);
     if (!linked.isRight() && reconciler.isAdjustable(linked)) {

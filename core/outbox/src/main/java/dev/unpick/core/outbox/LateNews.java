@@ -74,6 +74,7 @@ record LateNews(
     var about = new Entry(entry.id);
     about.listings = List.of(listing);
     about.words.ask(question);
+    about.doubts.doubt(store.unheardOf(entry.id));
     String key = reconciler.takenBackKey(entry, listing);
     Move move = reconciler.family.originOf(entry).transfers.moveOf(key);
     if (move != null) {

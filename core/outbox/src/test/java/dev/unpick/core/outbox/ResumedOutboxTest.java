@@ -157,9 +157,35 @@ class ResumedOutboxTest {
     rig.answer(rig.next(), DONE);
 
     rig.resolve(Resolution.FAILED, rig.view(id));
+    assertOnlyAsked(Cause.MAYBE_SENT);
+    say(Resolution.SEND);
     say(Resolution.SEND);
 
     assertThat(rig.next().amends()).containsExactly(lostKey);
+  }
+
+  /** N6305. The lost history may have heard of that failure too, and reversed it again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailureThatIsReportedAgainAfterALossAsksWhatTheReceiverHolds(boolean wasMadeUpFor) {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "9"));
+    rig.repair(id, null);
+    rig.answer(rig.next(), DONE);
+    rig.resume();
+
+    rig.resolve(Resolution.FAILED, rig.view(id));
+
+    assertOnlyAsked(Cause.MAYBE_SENT);
+    if (wasMadeUpFor) {
+      say(Resolution.HAPPENED);
+      assertThat(rig.soon()).isEmpty();
+    } else {
+      say(Resolution.SEND);
+      assertOnlyAsked(Cause.FAILED_LATER);
+      say(Resolution.SEND);
+      assertThat(text(rig.next().payload())).isEqualTo("-9");
+    }
+    assertThat(rig.parked()).isEmpty();
   }
 
   /** A reversal has failed, so the old charge stands beside the new one. */
