@@ -1,7 +1,7 @@
 package dev.unpick.testkit;
 
-import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Bundle;
+import dev.unpick.core.link.Envelope;
 import dev.unpick.model.Catalog;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +95,10 @@ public final class Network {
 
   void sendFromMachine(int from, long term, int to, byte[] message) {
     long commitTime = cluster.group(from).commitTime();
-    if (nodes != null && to == Catalog.COORDINATOR && !isHeld(from, to) && !Envelope.isAboutKeptPages(message)) {
+    if (nodes != null
+        && to == Catalog.COORDINATOR
+        && !isHeld(from, to)
+        && !Envelope.isAboutKeptPages(message)) {
       nodes.sendToCoordinator(from, term, message, commitTime);
     } else {
       send(from, to, message, commitTime);

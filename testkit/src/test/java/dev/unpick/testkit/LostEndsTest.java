@@ -265,8 +265,7 @@ final class LostEndsTest {
     Group group = test.cluster().coordinator();
     long now = group.wallClock();
     var cluster = test.cluster();
-    var copy =
-        Machines.reader(cluster.catalog(), cluster.settings(), group.store(), now);
+    var copy = Machines.reader(cluster.catalog(), cluster.settings(), group.store(), now);
     copy.submit(0, new Control.Show(repair.id(), true), now);
     return copy.drain(now).outputs().stream()
         .anyMatch(

@@ -3,8 +3,8 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.unpick.model.Catalog;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;

@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.model.store.Spaces;
-import dev.unpick.core.books.BookMessage;
 import dev.unpick.core.Settings;
+import dev.unpick.core.books.BookMessage;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Directive.Drive;
@@ -18,6 +17,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;

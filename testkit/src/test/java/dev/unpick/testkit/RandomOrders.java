@@ -101,14 +101,18 @@ final class RandomOrders {
         shop.sold() + " " + shop.posted(),
         answers,
         unpick.repairs().stream()
-            .filter(it -> !it.orders().getFirst().reason().startsWith("The coordinator was resumed"))
+            .filter(
+                it -> !it.orders().getFirst().reason().startsWith("The coordinator was resumed"))
             .map(RandomOrders::describe)
             .toList(),
         ((Reply.Audit) unpick.cluster().call(shop.coordinator, trail))
             .entries().stream()
                 .map(it -> it.number() + " " + it.principal() + " " + it.detail())
                 .toList(),
-        unpick.receivers().log().stream().map(it -> it.verb() + " " + it.payload()).sorted().toList());
+        unpick.receivers().log().stream()
+            .map(it -> it.verb() + " " + it.payload())
+            .sorted()
+            .toList());
   }
 
   private static String describe(RepairView repair) {

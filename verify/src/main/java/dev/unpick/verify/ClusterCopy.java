@@ -63,8 +63,7 @@ public final class ClusterCopy {
     Catalog catalog = codeless(partitions);
     long last = new CoordinatorArchive(coordinator).lastRepair();
     long now = ChronoUnit.MICROS.between(Instant.EPOCH, time);
-    Machine reader =
-        Machines.reader(catalog, Settings.defaults(""), coordinator, now);
+    Machine reader = Machines.reader(catalog, Settings.defaults(""), coordinator, now);
     for (long id = 1; id <= last; id++) {
       reader.submit(id, new Control.ListRepairs(id + 1, 1), now);
     }

@@ -202,8 +202,7 @@ final class Repairs {
     }
     Group group = cluster.coordinator();
     long now = group.wallClock();
-    Machine reader =
-        Machines.reader(cluster.catalog(), cluster.settings(), group.store(), now);
+    Machine reader = Machines.reader(cluster.catalog(), cluster.settings(), group.store(), now);
     questions.forEach(question -> reader.submit(0, question, now));
     return reader.drain(now).outputs().stream()
         .filter(Output.Respond.class::isInstance)

@@ -168,7 +168,9 @@ final class Inbox {
   }
 
   synchronized long nanosUntilDue() {
-    return messages.isEmpty() && aboutKeptPages.isEmpty() && lookUps.isEmpty() ? commands.nanosUntilDue(System.nanoTime()) : 0;
+    return messages.isEmpty() && aboutKeptPages.isEmpty() && lookUps.isEmpty()
+        ? commands.nanosUntilDue(System.nanoTime())
+        : 0;
   }
 
   /** Has the next arrival wake the owner, unless something is waiting already. */

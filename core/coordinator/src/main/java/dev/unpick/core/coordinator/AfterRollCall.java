@@ -1,10 +1,10 @@
 package dev.unpick.core.coordinator;
 
-import java.time.Instant;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.history.Ruling;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,9 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.state.Register;
-import dev.unpick.core.books.EarlyOrder;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
+import dev.unpick.core.books.EarlyOrder;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.link.Bundle;
@@ -16,6 +15,7 @@ import dev.unpick.core.link.RelayStore;
 import dev.unpick.core.loss.LastRestore;
 import dev.unpick.core.review.ReviewMessage;
 import dev.unpick.core.state.ReadSets;
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.TopologyStore;
 import dev.unpick.model.Catalog;
@@ -197,7 +197,8 @@ public final class Coordinator implements Machine {
     if (lastRestore.wasUneven() && lastRestore.holdsEffects()) {
       rollCall.openFor(lastRestore.lineage());
     }
-    copying = leads ? new Copying(staging, post, reports, reportValidator.beginTenure(), now) : null;
+    copying =
+        leads ? new Copying(staging, post, reports, reportValidator.beginTenure(), now) : null;
     takeOver(Rebuild.in(staging), now);
     schedule();
   }

@@ -2,7 +2,6 @@ package dev.unpick.core.coordinator;
 
 import static dev.unpick.core.coordinator.Orders.require;
 
-import java.util.function.Predicate;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.state.Staging;
@@ -18,6 +17,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -163,7 +163,8 @@ final class Keepers {
 
   /**
    * Sends what is due. The sheets that complete a keeper's go into the post, with whatever rests on
-   * them. Returns the messages with any others, which have no stamp, since that names the last page.
+   * them. Returns the messages with any others, which have no stamp, since that names the last
+   * page.
    */
   List<Output> send(Outputs post, long lineage, long now) {
     var unstamped = new ArrayList<Output>();

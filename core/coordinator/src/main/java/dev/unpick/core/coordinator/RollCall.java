@@ -1,9 +1,9 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.model.Catalog;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.codec.Codec;

@@ -1,11 +1,11 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.books.Sheet;
-import dev.unpick.core.books.BookMessage;
 import com.sun.management.ThreadMXBean;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
+import dev.unpick.core.books.BookMessage;
+import dev.unpick.core.books.Sheet;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.link.Bundle;
 import dev.unpick.core.link.Envelope;

@@ -1,6 +1,5 @@
 package dev.unpick.core.machine;
 
-import dev.unpick.core.link.Envelope;
 import dev.unpick.core.GossipPeers;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
@@ -9,6 +8,7 @@ import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.control.Version;
 import dev.unpick.core.dependents.PartitionReviews;
+import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Gossip;
 import dev.unpick.core.live.Reported;

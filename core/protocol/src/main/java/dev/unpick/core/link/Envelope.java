@@ -1,10 +1,10 @@
 package dev.unpick.core.link;
 
-import dev.unpick.model.Catalog;
 import dev.unpick.core.books.BookMessage;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage.Stamp;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;

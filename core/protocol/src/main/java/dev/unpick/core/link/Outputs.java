@@ -1,8 +1,8 @@
 package dev.unpick.core.link;
 
-import dev.unpick.core.books.BookMessage;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
+import dev.unpick.core.books.BookMessage;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Batch;

@@ -50,8 +50,8 @@ public final class ValueFormat {
   }
 
   /**
-   * A store's last batch, but for those that have converted or rebuilt it since. They have a later term, so
-   * they would seem to include all that the leader before them did.
+   * A store's last batch, but for those that have converted or rebuilt it since. They have a later
+   * term, so they would seem to include all that the leader before them did.
    */
   public static long lastLeadersBatch(Store store) {
     byte[] noted = store.get(Spaces.META, new byte[] {Tables.Meta.CONVERSION});

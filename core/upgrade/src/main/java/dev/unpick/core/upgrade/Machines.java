@@ -1,9 +1,9 @@
 package dev.unpick.core.upgrade;
 
-import dev.unpick.core.coordinator.CoordinatorLeader;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Settings;
 import dev.unpick.core.coordinator.Coordinator;
+import dev.unpick.core.coordinator.CoordinatorLeader;
 import dev.unpick.core.machine.Partition;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Workers;
