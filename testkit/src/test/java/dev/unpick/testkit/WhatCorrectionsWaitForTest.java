@@ -6,6 +6,7 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.view.ReleaseOrder;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -41,25 +42,36 @@ final class WhatCorrectionsWaitForTest {
           .voidable()
           .deduplicatedFor(Duration.ofDays(9))
           .onResult(shipped);
+  private final Endpoint<Buy> book = new Endpoint<>("shop", "book", Buy.class, "customer");
+  private final EffectKind<Note> seat =
+      EffectKind.through("theatre", "seat", Note.class).voidable().deduplicatedFor(Duration.ofDays(9));
   private final TestCluster unpick =
       TestCluster.of(
           Service.named("shop")
               .tables(notes)
               .effect(mail)
               .effect(label)
+              .effect(seat)
+              .handler(Handler.of(book, 1, this::book))
               .handler(Handler.of(buy, 1, this::buy))
               .handler(
                   Handler.of(
                       shipped,
                       1,
                       (on, in) -> on.effect("it", mail, in.customer, new Note("shipped"))))
-              .build());
+              .build(),
+          Service.named("depot").build());
 
   private void buy(Context context, Buy in) {
     context.effect("bill", mail, in.customer, new Note("bill"));
     if (in.ships) {
       context.effect("label", label, in.customer, new Note("parcel"));
     }
+  }
+
+  private void book(Context context, Buy in) {
+    context.effect("bill", mail, in.customer, new Note("bill"));
+    context.effect("seat", seat, in.customer, new Note("stalls"));
   }
 
   @BeforeEach
@@ -130,6 +142,24 @@ final class WhatCorrectionsWaitForTest {
     runFor(5);
 
     assertThat(corrections()).containsExactly("ann 2");
+  }
+
+  /** N6307. */
+  @Test
+  void aMessageFollowsItsStepWhileAnotherRepairIsApplying() {
+    unpick.as("third bot").call(book, new Buy("cy", false));
+    unpick.receivers().behave(seat, _ -> Outcome.pending(0));
+    revoke("third bot");
+    unpick.cluster().partitionOf("depot", "any").stop(0);
+    RepairView other = unpick.startRevoking("idle bot");
+    runFor(5);
+    assertThat(corrections()).isEmpty();
+
+    unpick.receivers().behave(seat, _ -> Outcome.done(""));
+    runFor(20);
+
+    assertThat(unpick.show(other).state()).isEqualTo(RepairView.State.APPLYING);
+    assertThat(corrections()).containsExactly("cy 1");
   }
 
   @Test
