@@ -8,6 +8,9 @@
 
 **Fix.** An effect whose kind cannot be found counts as 1 `XXX`, like any worth that cannot be worked out. So no limit in money lets it pass.
 
-**What is left.** The sum is not exact, and stays so once the jar is back. That needs repairs to [wait for a missing release](../seeds-of-0.7.0.md#what-would-shorten-the-tail).
+**Once the release comes.** A node fetches what it lacks from the others, so that is mostly a matter of seconds. But the plan kept its `XXX`, and no `--max` could approve it.
+An epoch now stores the releases that its sums lacked, and counts all its drafts again when one has come.
 
-**Test.** `EffectsThroughDeploymentsTest.aSumThatOnlyAMissingReleaseCanWorkOutIsNotShownAsNothing`.
+**What is left.** An action that is published before then stays unknown in that repair's sum. [Waiting for the release](../seeds-of-0.7.0.md#what-would-shorten-the-tail) would hold the repair's values for ever if no node has it, for the sake of a figure. No money leaves meanwhile, since the effect awaits `kind-missing`.
+
+**Test.** `EffectsThroughDeploymentsTest.aSumThatOnlyAMissingReleaseCanWorkOutIsNotShownAsNothing_andIsExactOnceThatComes`, whose second half was seen to fail too.

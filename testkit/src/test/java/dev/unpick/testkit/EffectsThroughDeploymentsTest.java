@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Problem;
@@ -64,7 +65,7 @@ final class EffectsThroughDeploymentsTest extends DeployedShop {
   }
 
   @Test
-  void aSumThatOnlyAMissingReleaseCanWorkOutIsNotShownAsNothing() {
+  void aSumThatOnlyAMissingReleaseCanWorkOutIsNotShownAsNothing_andIsExactOnceThatComes() {
     var unpick = start(shop(pay("bank", "pay").worth(it -> new Money("EUR", it.amount()))));
     Catalog first = unpick.cluster().catalog();
     sell(unpick, "ann");
@@ -72,7 +73,14 @@ final class EffectsThroughDeploymentsTest extends DeployedShop {
     unpick.cluster().loseCode(first);
     unpick.cluster().groups().forEach(Group::restart);
 
-    assertThat(unpick.plan("till").money()).containsOnlyKeys("XXX");
+    RepairView plan = unpick.plan("till");
+    assertThat(plan.money()).containsOnlyKeys("XXX");
+
+    unpick.cluster().keepCode(first);
+    unpick.advance(Duration.ofSeconds(1));
+
+    assertThat(unpick.show(plan).money()).containsOnlyKeys("EUR");
+    assertThat(unpick.apply(plan).money()).containsOnlyKeys("EUR");
   }
 
   @Test

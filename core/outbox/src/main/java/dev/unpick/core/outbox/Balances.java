@@ -7,6 +7,7 @@ import dev.unpick.model.api.Sum;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.EffectKind;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,15 @@ public final class Balances {
   public Map<String, Sum> between(
       Position action, Run.@Nullable Effect from, Run.@Nullable Effect to) {
     return kinds.worthOf(action, from, to);
+  }
+
+  /** The releases that may tell what an action's effects are worth, and that this node lacks. */
+  public List<Long> lackedReleases(Position action) {
+    return kinds.lackedSince(action);
+  }
+
+  public boolean hasRelease(long release) {
+    return kinds.has(release);
   }
 
   /**

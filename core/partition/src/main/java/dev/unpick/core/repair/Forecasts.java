@@ -26,6 +26,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import dev.unpick.model.api.Amount;
 import org.jspecify.annotations.Nullable;
 
 /** The unpublished drafts of actions that have outside effects, and what will become of those. */
@@ -33,6 +35,7 @@ final class Forecasts {
   static final Codec<List<Forecast>> CODEC = new Codec<>(Forecasts::write, Forecasts::read);
 
   private static final int PAGE = 256;
+  private static final long NONE_COUNTED = Long.MAX_VALUE;
   private static final Tally.Outside NO_STEP = new Tally.Outside(1, 0, 0, 0);
 
   private final StateTable<Position, List<Forecast>> stored;
@@ -45,6 +48,9 @@ final class Forecasts {
 
   /** How many of the outbox's statements all forecasts have taken in. */
   private final Register<Long> statementsCounted;
+
+  /** The releases for lack of which some sums are unknown. */
+  private final Register<List<Long>> lacked;
 
   // A pass over all forecasts: the statements that it is for, and where it goes on.
   private long statementsCounting;
@@ -63,13 +69,19 @@ final class Forecasts {
     this.tallies = tallies;
     twins = new TwinForecasts(staging, space, tallies);
     statementsCounted = staging.register(space, Tables.Epoch.FORECAST_STATEMENTS, Codec.NUMBER, 0L);
+    lacked = staging.register(space, Tables.Epoch.FORECAST_LACKED_RELEASES, Codec.NUMBERS, List.of());
   }
 
   /**
    * The next actions whose forecasts a statement about a whole kind may have outdated, or an
-   * erasure.
+   * erasure, or the coming of a release.
    */
   List<Position> takeRestated(long lastErasure) {
+    if (!lacked.get().isEmpty() && lacked.get().stream().anyMatch(outbox.balances()::hasRelease)) {
+      lacked.set(List.of());
+      statementsCounted.set(NONE_COUNTED);
+      nextKey = null;
+    }
     long made = outbox.statementsMade() + lastErasure;
     if (made == statementsCounted.get()) {
       return List.of();
@@ -183,6 +195,12 @@ final class Forecasts {
       old.forEach((currency, sum) -> tallies.countMoney(currency, sum.retracted()));
     }
     fresh.forEach(tallies::countMoney);
+    if (fresh.containsKey(Amount.UNKNOWN.currency())) {
+      var all = new TreeSet<>(lacked.get());
+      if (all.addAll(outbox.balances().lackedReleases(position))) {
+        lacked.set(List.copyOf(all));
+      }
+    }
     if (old != null || !fresh.isEmpty()) {
       money.put(position, fresh.isEmpty() ? null : fresh);
     }
