@@ -8,6 +8,7 @@
 The same held for one that a plan had held, and for one in a long queue behind its receiver's rate.
 
 **Fix.** An effect that comes out of a long hold needs a review of the last repair that was done by then. It stores that epoch, so later repairs do not keep it waiting.
+One that a repair holds stays so until that repair has ended, also where its own action is published sooner.
 A partition with queued steps asks for a review after each repair, and each step is checked against the latest when its turn comes.
 
 **Not chosen.** Always demanding a review of the last repair. Under steady answers no refund would leave.
@@ -16,4 +17,4 @@ A partition with queued steps asks for a review after each repair, and each step
 
 **Cost.** One review at the approval of a withheld repair, if another has ended since. One after each repair while steps are queued.
 
-**Tests.** `LaterDecisionsTest`, whose first three were seen to fail.
+**Tests.** `LaterDecisionsTest`, whose first four were seen to fail.

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Paging;

@@ -46,7 +46,8 @@ final class LaterDecisionsTest {
               .effect(CHARGE)
               .handler(Handler.of(SELL, 1, LaterDecisionsTest::sell))
               .build(),
-          Service.named("crm").tables(TERMS).build());
+          Service.named("crm").tables(TERMS).build(),
+          Service.named("idle").build());
 
   private static void sell(Context context, Sale in) {
     long off = context.lookUp(TERMS, in.customer).find(DISCOUNT).orElse(0L);
@@ -140,6 +141,34 @@ final class LaterDecisionsTest {
     unpick.order(new Control.Discard(unpick.author(), plan.id()));
 
     assertThatOneRefundFollowsTheAnswer();
+  }
+
+  /** In an outage, the sale is published long before its repair ends. */
+  @Test
+  void orByTheRepairThatHeldIt() {
+    for (int customer = 0; customer < 100; customer++) {
+      unpick.as("till").call(SELL, new Sale("customer " + customer));
+    }
+    Actor clerk = unpick.as("clerk");
+    clerk.read(RANK, "zoe");
+    clerk.call(SELL, new Sale("zoe"));
+    revokeAndGoOn("pricer");
+    RepairView plan =
+        unpick.order(
+            new Control.Revoke(
+                unpick.author(), List.of(new Ruling.Revoke("ranker", 0, Long.MAX_VALUE)), false));
+    pass(WHILE.multipliedBy(20));
+    Group idle = unpick.cluster().partitionOf("idle", "any");
+    idle.stop(0);
+
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    pass(WHILE);
+    assertThat(unpick.get(RANK, "zoe")).isEqualTo(1);
+    idle.start();
+    pass(WHILE);
+
+    assertThat(unpick.decisions()).hasSize(1);
+    assertThat(charges()).containsExactly(900L);
   }
 
   /** N6302. */

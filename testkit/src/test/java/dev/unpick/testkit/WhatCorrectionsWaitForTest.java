@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
-import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -44,7 +44,9 @@ final class WhatCorrectionsWaitForTest {
           .onResult(shipped);
   private final Endpoint<Buy> book = new Endpoint<>("shop", "book", Buy.class, "customer");
   private final EffectKind<Note> seat =
-      EffectKind.through("theatre", "seat", Note.class).voidable().deduplicatedFor(Duration.ofDays(9));
+      EffectKind.through("theatre", "seat", Note.class)
+          .voidable()
+          .deduplicatedFor(Duration.ofDays(9));
   private final TestCluster unpick =
       TestCluster.of(
           Service.named("shop")

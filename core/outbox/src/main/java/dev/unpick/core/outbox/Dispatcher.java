@@ -181,7 +181,9 @@ final class Dispatcher {
     for (EffectId id : page) {
       Entry entry = take(id);
       long holder = operations.holderOf(entry, entry.holder);
-      if (holder != entry.holder) {
+      // Only the review after that repair knows of the decisions that it opens.
+      boolean awaitsItsEnd = reconciler.holds.mayWait(entry) && host.isApplying(entry.holder);
+      if (holder != entry.holder && !awaitsItsEnd) {
         entry.holder = holder;
         reconciler.reconcile(entry, now);
         heldPausedMicros = 0;

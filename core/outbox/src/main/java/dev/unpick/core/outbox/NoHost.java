@@ -9,6 +9,11 @@ import dev.unpick.model.history.Ruling;
 /** The host of an outbox that is only read. */
 record NoHost(Releases releases) implements OutboxHost {
   @Override
+  public boolean isApplying(long repair) {
+    return false;
+  }
+
+  @Override
   public long holder(Position action, long earlier) {
     throw readOnly();
   }

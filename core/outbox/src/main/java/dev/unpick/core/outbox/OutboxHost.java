@@ -17,6 +17,9 @@ public interface OutboxHost {
    */
   long holder(Position action, long earlier);
 
+  /** Whether a repair is being applied here, and has yet to end. */
+  boolean isApplying(long repair);
+
   /** Which releases have been active. */
   Releases releases();
 

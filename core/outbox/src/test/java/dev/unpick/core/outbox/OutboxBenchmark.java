@@ -152,6 +152,11 @@ final class OutboxBenchmark implements OutboxHost {
   }
 
   @Override
+  public boolean isApplying(long repair) {
+    return false;
+  }
+
+  @Override
   public long holder(Position action, long earlier) {
     return 0;
   }

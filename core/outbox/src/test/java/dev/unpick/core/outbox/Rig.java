@@ -350,6 +350,11 @@ final class Rig implements OutboxHost {
   }
 
   @Override
+  public boolean isApplying(long repair) {
+    return false;
+  }
+
+  @Override
   public long holder(Position action, long earlier) {
     return underRepair.contains(action) ? 99 : 0;
   }

@@ -33,6 +33,7 @@ import dev.unpick.core.query.Queries;
 import dev.unpick.core.recovery.CallRecovery;
 import dev.unpick.core.recovery.Recovery;
 import dev.unpick.core.recovery.SentCalls;
+import dev.unpick.core.repair.RepairAttempt;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.review.ReviewMessage;
 import dev.unpick.core.review.ReviewScope;
@@ -427,6 +428,12 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   public void committed(long batch) {
     parts.staging().committed(batch);
     parts.history().forgetCommitted(parts.workers().memory());
+  }
+
+  @Override
+  public boolean isApplying(long repair) {
+    RepairAttempt attempt = repairs.of(repair);
+    return attempt != null && attempt.isApplying();
   }
 
   @Override

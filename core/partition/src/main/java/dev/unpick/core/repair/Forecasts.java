@@ -9,6 +9,7 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Position;
+import dev.unpick.model.api.Amount;
 import dev.unpick.model.api.Sum;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
@@ -27,7 +28,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import dev.unpick.model.api.Amount;
 import org.jspecify.annotations.Nullable;
 
 /** The unpublished drafts of actions that have outside effects, and what will become of those. */
@@ -69,7 +69,8 @@ final class Forecasts {
     this.tallies = tallies;
     twins = new TwinForecasts(staging, space, tallies);
     statementsCounted = staging.register(space, Tables.Epoch.FORECAST_STATEMENTS, Codec.NUMBER, 0L);
-    lacked = staging.register(space, Tables.Epoch.FORECAST_LACKED_RELEASES, Codec.NUMBERS, List.of());
+    lacked =
+        staging.register(space, Tables.Epoch.FORECAST_LACKED_RELEASES, Codec.NUMBERS, List.of());
   }
 
   /**
