@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -109,7 +110,7 @@ public record ReadBack(Incarnation source, int node, int nodes) {
 
   /** One answer of a store may be false. */
   private static boolean isDamaged(Runnable read) {
-    return !isSound(read) && !isSound(read);
+    return IntStream.range(0, 2).noneMatch(_ -> isSound(read));
   }
 
   private static boolean isSound(Runnable read) {
