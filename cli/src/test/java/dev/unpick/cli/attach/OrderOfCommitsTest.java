@@ -77,9 +77,11 @@ class OrderOfCommitsTest extends WithRules {
     open();
     shop.as("bot", BAD_TEA);
     shop.settle();
-    shop.as("test", "begin", correction);
+    // Only the superuser may write as a replica.
+    String corrector = correction.contains("session_replication_role") ? "test" : "clerk";
+    shop.as(corrector, "begin", correction);
     run("web", isolation + READER);
-    shop.as("test", "commit");
+    shop.as(corrector, "commit");
     shop.settle();
     assertThat(paid()).isEqualTo(Map.of("a", 600L));
   }

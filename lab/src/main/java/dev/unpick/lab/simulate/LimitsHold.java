@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A repair compensates no more outside effects than the limit that it was approved with, and asks
- * to be allowed no more than it has caused.
+ * to be allowed no more than it has caused. Once its approval has ended, it compensates only what
+ * had been let go by then.
  */
 final class LimitsHold implements Checker {
   private final MemoryCluster cluster;
   private final Repairs repairs;
   private final Replicas replicas;
   private final Losses losses;
+  private final Grants grants;
   private final Map<Long, Long> mostNeeded = new TreeMap<>();
   private final Map<Approval, @Nullable Long> approved;
 
@@ -48,7 +50,9 @@ final class LimitsHold implements Checker {
   /** A repair, and the orders that have applied it. */
   record Approval(long repair, List<RepairView.Order> orders) {}
 
-  LimitsHold(MemoryCluster cluster, Replicas replicas, Repairs repairs, Losses losses) {
+  LimitsHold(
+      MemoryCluster cluster, Replicas replicas, Repairs repairs, Losses losses, Grants grants) {
+    this.grants = grants;
     approved = repairs.approvedLimits;
     this.replicas = replicas;
     this.losses = losses;
@@ -83,14 +87,21 @@ final class LimitsHold implements Checker {
       if (limit != null
           && repair.state() == RepairView.State.NEEDS_APPROVAL
           && approval.orders.size() == 1) {
-        long compensated =
-            cluster.partitions().stream().mapToLong(each -> compensated(each, repair)).sum();
-        require(
-            compensated - owedAlready.getOrDefault(repair.id(), Set.of()).size() <= limit,
-            () -> compensated + " are compensated in " + repair);
+        requireAtMost(limit, repair);
+      }
+      if (Grants.hasEnded(repair) && !approval.orders.isEmpty()) {
+        requireAtMost(grants.beforeTheEnd(repair), repair);
       }
     }
     isWatched = true;
+  }
+
+  private void requireAtMost(long limit, RepairView repair) {
+    long compensated =
+        cluster.partitions().stream().mapToLong(each -> compensated(each, repair)).sum();
+    require(
+        compensated - owedAlready.getOrDefault(repair.id(), Set.of()).size() <= limit,
+        () -> "%d are compensated, and %d may be, in %s".formatted(compensated, limit, repair));
   }
 
   /** A take-back that waits shows the limit of the stopped repair, whose approval it spends. */

@@ -8,6 +8,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import dev.unpick.testkit.Timeline;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -29,7 +30,12 @@ final class ReviewsEnd {
   /** By kind, the link of the last review that a partition was asked to join. */
   private final Map<Review.Kind, Long> latest = new EnumMap<>(Review.Kind.class);
 
-  /** By link, when a partition last stored some of the search. */
+  private record Share(long link, int partition) {}
+
+  /** The number of the furthest page that each has stored. */
+  private final Map<Share, Long> lastPages = new HashMap<>();
+
+  /** By link, when a partition last stored a further page of the search. */
   private final Map<Long, Long> movedAt = new HashMap<>();
 
   /** By link, when one first did. */
@@ -49,13 +55,20 @@ final class ReviewsEnd {
     }
   }
 
-  void committed(Batch batch) {
+  void committed(int partition, Batch batch) {
     latest.forEach(
         (kind, link) -> {
           int space =
               kind == Review.Kind.STEPS ? Spaces.SEARCH_OF_STEPS : Spaces.SEARCH_OF_DECISIONS;
-          if (batch.puts().stream()
-              .anyMatch(put -> put.space() == space && put.key()[0] == Tables.Search.PAGES)) {
+          long page =
+              batch.puts().stream()
+                  .filter(put -> put.space() == space && put.key()[0] == Tables.Search.PAGES)
+                  .mapToLong(put -> ByteBuffer.wrap(put.key()).getLong(1))
+                  .max()
+                  .orElse(-1);
+          var share = new Share(link, partition);
+          if (page > lastPages.getOrDefault(share, -1L)) {
+            lastPages.put(share, page);
             begunAt.putIfAbsent(link, timeline.now());
             movedAt.put(link, timeline.now());
           }

@@ -58,6 +58,7 @@ final class Simulation {
   private final Rollout rollout;
   private final LateService lateService;
   private final Repairs repairs;
+  private final Grants grants = new Grants();
   private final Replicas replicas;
   private final Clients clients;
   private final OrdersAreAsGiven orders;
@@ -157,9 +158,9 @@ final class Simulation {
                 named,
                 new PublishedHistoryIsFinal(replicas, repairs),
                 new OnlyTheClosureChanges(replicas, repairs),
-                new RevokedAgentsAreBlocked(repairs, replicas),
+                new RevokedAgentsAreBlocked(cluster, repairs, replicas),
                 new SlipsAreToldFromEarlierWork(cluster, repairs),
-                new LimitsHold(cluster, replicas, repairs, losses),
+                new LimitsHold(cluster, replicas, repairs, losses, grants),
                 liveWrites(),
                 new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
                 new CausesSortFirst(),
@@ -299,8 +300,9 @@ final class Simulation {
       // A step of a repair that ends during a recovery may leave after that, and is then judged.
       List<Checker> told = recovering ? List.of(waits) : checkers;
       repairs.committed(batch).forEach(done -> told.forEach(checker -> checker.repairDone(done)));
+      grants.committed(batch, cluster.coordinator().store(), repairs);
     } else {
-      reviews.committed(batch);
+      reviews.committed(group, batch);
       Batch whole = replicas.committed(group, batch);
       long revisions = whole.puts().stream().filter(put -> put.space() == Spaces.REVISED).count();
       if (revisions > 0
@@ -346,8 +348,8 @@ final class Simulation {
     Stream<Checker> always =
         Stream.of(
             PublishedHistoryIsFinal.whoeverAdds(replicas),
-            new RevokedAgentsAreBlocked(repairs, replicas),
-            new LimitsHold(cluster, replicas, repairs, losses),
+            new RevokedAgentsAreBlocked(cluster, repairs, replicas),
+            new LimitsHold(cluster, replicas, repairs, losses, grants),
             new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
             new CausesSortFirst(),
             new StatusesOnlyMoveForward(cluster, repairs));

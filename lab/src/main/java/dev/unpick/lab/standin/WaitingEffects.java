@@ -29,14 +29,11 @@ public record WaitingEffects(List<OutsideEffect> all, List<OutsideEffect> needle
     }
     var open = new HashSet<String>();
     pending.forEach(effect -> open.add(effect.id()));
-    var decisions = Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging));
-    decisions.forEach(decision -> open.add(decision.id()));
+    Page.forEach(
+        paging -> inspector.decisions(DecisionFilter.OPEN, paging), it -> open.add(it.id()));
     return new WaitingEffects(
         pending,
         pending.stream()
-            // The note about an erased key's data is hidden, so any open decision may be its
-            // reason.
-            .filter(effect -> !effect.note().equals("(erased)") || decisions.isEmpty())
             .filter(
                 effect ->
                     REASON

@@ -21,7 +21,7 @@ final class RevokedAgentsAreBlockedTest {
   private final TestCluster unpick = TestCluster.of(Service.named("shop").tables(table).build());
   private final Replicas replicas = new Replicas(unpick.cluster().catalog());
   private final Checker checker =
-      new RevokedAgentsAreBlocked(new Repairs(unpick.cluster()), replicas);
+      new RevokedAgentsAreBlocked(unpick.cluster(), new Repairs(unpick.cluster()), replicas);
 
   private Batch write() {
     long clock = unpick.as("bot").insert(table, "a", Map.of()).action().position().clock();
@@ -38,6 +38,20 @@ final class RevokedAgentsAreBlockedTest {
     checker.repairDone(unpick.unblock("bot"));
 
     assertThatCode(() -> checker.committed(1, write())).doesNotThrowAnyException();
+    assertThatThrownBy(() -> checker.committed(1, early)).hasMessageContaining("has ended");
+  }
+
+  @Test
+  void aResumeMayCommitItsSurvivorsWork_butTheNextLeaderIsJudgedFromItsFirstBatch() {
+    Batch early = write();
+    checker.repairDone(unpick.revoke("bot"));
+    checker.repairDone(unpick.unblock("bot"));
+    unpick.cluster().group(1).stop(0);
+    checker.wentBack(1, 0);
+    assertThatCode(() -> checker.committed(1, early)).doesNotThrowAnyException();
+
+    unpick.cluster().group(1).start();
+
     assertThatThrownBy(() -> checker.committed(1, early)).hasMessageContaining("has ended");
   }
 

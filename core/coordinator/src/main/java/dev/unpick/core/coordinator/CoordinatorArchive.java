@@ -49,6 +49,11 @@ public final class CoordinatorArchive {
     return repairs.findOrThrow(repair).doneMicros != 0;
   }
 
+  /** How many outside effects have been let go on the approval that a repair spends. */
+  public long grantedEffects(long repair) {
+    return repairs.payerOf(repairs.findOrThrow(repair)).allGranted().count();
+  }
+
   /** Whether a repair also does again what a resume or a restore may have lost. */
   public boolean redoes(long repair) {
     return repairs.findOrThrow(repair).redo != null;
