@@ -12,6 +12,10 @@ After the boot, each disk has the same bytes in both. The marks went with the po
 
 A second synced note of the log's end is one more last write, which such a disk drops as well. It would show the loss of a single sector, for a second sync in each commit. A witness that every commit waits for is one more replica, and the proof holds for a majority of those.
 
+We measured that second sync by itself, in three runs of 1,500 writes of 4 KiB on a shared virtual disk. The median went from 0.17 to 0.19 ms to 0.36 to 0.39, and p99 from 1.5 to 3.0 ms to 2.7 to 4.0. So it doubles the disk's part of every commit.
+It helps only if most replicas' disks each lose the log's last sector, keep the note, and lose power before the unsynced note would have been written. The cause that strikes several disks at once is a cache that lies, and that drops the note too.
+Syncing both at the same time costs less, but a torn entry under a raised note then looks like a loss, after every power cut under load. We kept the single sync.
+
 ## K102: a resume beside a living majority
 
 1. Node c has died. a and b serve on.
@@ -29,6 +33,13 @@ A lease from a third party would stop a and b, but makes every write depend on t
 
 b's disk, memory and marks are the same in both, and c saw neither. In 1, b and c have all that was committed and must elect a leader, since only one node of three has failed. So they do in 2, without e. Nothing rebooted, so nothing asks the backup, and asking it at every election would halt each failover on it.
 
+Two ways round it were weighed, and not built:
+
+| Idea | Why it fails |
+|---|---|
+| Heed the hypervisor's generation id | It is the right evidence where it exists. But only some hypervisors give it, and Linux passes it on as an event, which comes after the process may already have voted. We had no machine to try it on |
+| Distrust the mark, or ask the backup, after a long pause | An image brings its clocks back with it, so the process sees no pause. A jump of the clock comes later, if at all. And a true pause beside one dead node would halt a group that has lost nothing |
+
 ## K105: snapshots of all disks, with no backup
 
 1. All machines reboot at time t.
@@ -36,6 +47,17 @@ b's disk, memory and marks are the same in both, and c saw neither. In 1, b and 
 
 The disks are the same, the marks are gone, and a clock shows only that time has passed. History 1 must go on. Only a record outside the disks can differ: [the backup](effect-gate.md), or another group that has heard more. Both are used, and the first is now waited for without a limit.
 What is left is a cluster that has neither, and the last two seconds that the backup lacks.
+
+Skipping serial numbers after every reboot of all machines, as a resume does, would keep those from repeating. The skip must cover all the time that may be lost, at 100,000 numbers a second: 360 million for an hour's outage.
+Each cluster on one machine would pay that at each reboot, and at each restart where there is no `/dev/shm`. A change of leader is promised to skip about two seconds' worth. Payments and ids would repeat all the same, so we did not build it.
+
+## K227: every machine has rebooted, and one stays away
+
+1. a and b reboot with their disks whole. c is dead.
+2. a and c had committed e, while b lagged. a boots from a snapshot that lacks e, and c is slow to boot.
+
+a and b hold the same bytes in both. Letting the backup vouch for them tells the two apart only if it has e. It lags by two seconds at best, and by hours while its store is away, and nothing bounds that after the fact.
+So in 2 one old disk would lose a confirmed write that c still has. Waiting costs time, and the operator's resume ends it.
 
 ## N131: a paused sender finishes a mail
 

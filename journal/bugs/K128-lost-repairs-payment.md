@@ -8,4 +8,7 @@
 - **Cost:** A line for each move in the coordinator's log and store, until its history expires. A partition gets at most 512 moves copied in one round trip. The effect on speed was not measured.
 - **Test:** `LostMovesTest`, of which the resume was seen to fail. The simulator's `LostRevisions` now demands each effect's name, and not only the repair's.
 - **Why no more is possible:** If the partition and the coordinator both lose a move, and no backup has it, all stores are as if it had never left. `RestoredOrdersTest.aVoidThatOnlyALostRepairHadSentIsAskedAbout` is expected to fail.
+- **Narrowed:** The copies of moves are among the coordinator's pages, which partitions keep. So a resume of the partition and the coordinator together no longer loses them (`LostMovesTest.alsoIfTheCoordinatorLosesItToo`). It takes the loss of the pages' keepers too, or a restore.
+- **Argued, and not built: no step leaves before the backup has its copy.** That closes the last two seconds before a restore, and costs each round of refunds about as much. But all refunds would then stop while the backup's store is away, and a cluster with no backup gains nothing.
+  Nor would it spare the operator any work. The live payments of those two seconds are just as unknown, so the receivers' records of that time must be compared anyway.
 - **Status.** A limit, with [its proof](../ask-what-the-receiver-holds.md#what-cannot-be-done).

@@ -27,6 +27,26 @@ final class LostMovesTest extends RestoredBank {
     assertThat(listedVoids()).singleElement().asString().startsWith("Repair 1 ");
   }
 
+  /** K128. The other partition has the coordinator's pages. */
+  @Test
+  void alsoIfTheCoordinatorLosesItToo() {
+    request("pay", "day-1");
+    List<Group> losers =
+        List.of(unpick.cluster().coordinator(), unpick.cluster().partitionOf("bank", "ann"));
+    List<Group.Point> points = losers.stream().map(Group::point).toList();
+    unpick.revoke("clerk");
+    unpick.advance(Duration.ofHours(2));
+    unpick.reinstate("clerk");
+
+    losers.getFirst().resumeFrom(points.getFirst());
+    losers.getLast().resumeFrom(points.getLast());
+    losers.forEach(Group::start);
+    unpick.advance(Duration.ofSeconds(10));
+
+    assertThat(unpick.receivers().standing(WIRE)).isEmpty();
+    assertThat(listedVoids()).singleElement().asString().startsWith("Repair 1 ");
+  }
+
   @Test
   void soIsEachThatARestoreLoses() {
     for (int i = 0; i < 700; i++) {

@@ -3,6 +3,7 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.core.coordinator.OrdersAfterCut;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
@@ -11,6 +12,7 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
@@ -37,6 +39,28 @@ final class OpenLossBugsTest extends RestoredBank {
     unpick.advance(Duration.ofMinutes(2));
 
     KnownBug.stillBreaks(() -> assertThat(unpick.receivers().standing(WIRE)).hasSize(1));
+  }
+
+  /** K415. The backup has the later coordinator, and so the copy of that repair's move. */
+  @Test
+  void norAfterARestoreToBeforeThatRepair() {
+    unpick.receivers().behave(WIRE, _ -> Outcome.notSent("HTTP 429", 0));
+    ActionId payment = request("pay", "day-1");
+    long cut = unpick.cluster().timeline().now();
+    var then = new OrdersAfterCut(unpick.cluster().coordinator().store());
+    unpick.advance(Duration.ofSeconds(1));
+    unpick.decide(Ruling.Verdict.amend(payment, "{\"amount\":200}"));
+    unpick.receivers().behave(WIRE, _ -> Outcome.done(""));
+    unpick.advance(Duration.ofMinutes(2));
+
+    loseOrders(then, cut);
+    unpick.cluster().groups().forEach(Group::start);
+    unpick.advance(Duration.ofSeconds(3));
+    release();
+    unpick.advance(Duration.ofMinutes(2));
+
+    assertThat(unpick.receivers().standing(WIRE)).containsExactly(new Sum("ann", 200));
+    assertThat(open()).map(Decision::group).containsExactly("outcome-unknown:bank:wire");
   }
 
   @ParameterizedTest

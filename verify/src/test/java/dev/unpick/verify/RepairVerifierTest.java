@@ -557,6 +557,22 @@ final class RepairVerifierTest {
     KnownBug.stillBreaks(() -> assertThat(ofJam).isEqualTo(Result.WRONG));
   }
 
+  /** K166. Partitions have copies of the order, so nothing is left out. */
+  @Test
+  void aResumeOfTheCoordinatorAloneHidesNoWrongCell() {
+    repair();
+    ActionId edit = shop.ann.set(shop.price, "jam", 9L).action();
+    Group coordinator = unpick.cluster().coordinator();
+    Group.Point before = coordinator.point();
+    unpick.decide(Ruling.Verdict.cancel(edit));
+    coordinator.resumeFrom(before);
+    coordinator.start();
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
+    assertThat(verify(shop.copyWith(shop.price, "jam", 6), null).result()).isEqualTo(Result.WRONG);
+  }
+
   @Test
   void workAfterALostUnblockingMakesNoRepairWrong() {
     repair();

@@ -103,6 +103,10 @@ final class MoveCopies {
         });
   }
 
+  boolean hasAny(long repair) {
+    return !copies.scan(Keys.of(repair), Keys.of(repair + 1), 1).isEmpty();
+  }
+
   boolean hasRestored() {
     return !from(new Place(RESTORED, RESTORED, 0), 1).isEmpty();
   }

@@ -82,7 +82,10 @@ public final class OrdersAfterCut {
     var repairs = new RepairStore(staging);
     histories.add(new OrderedRevocations(repairs));
     for (long id = 1; id <= repairs.coordinatorState().lastRepair; id++) {
-      listOrders(repairs.findOrThrow(id), repairs);
+      Repair repair = repairs.findOrThrow(id);
+      listOrders(repair, repairs);
+      // It may have sent something in the place of an effect that is open at the cut.
+      answersEffects |= mayHaveMovedSince(repair) && repairs.moves().hasAny(id);
     }
     new AuditTrail(staging).forEach(this::listEntry);
     answersEffects |= !RunningRelease.in(later).equals(release);
@@ -132,8 +135,7 @@ public final class OrdersAfterCut {
           page.clear();
         };
     for (long id = 1; id <= repairs.coordinatorState().lastRepair; id++) {
-      if (active.containsKey(id)
-          || !isAmong(repairTimes, id, repairs.findOrThrow(id).createdMicros)) {
+      if (mayHaveMovedSince(repairs.findOrThrow(id))) {
         repairs
             .moves()
             .forEach(
@@ -205,6 +207,11 @@ public final class OrdersAfterCut {
         others,
         answersEffects,
         List.copyOf(unread));
+  }
+
+  /** Whether a repair of a later history had not ended at the cut. */
+  private boolean mayHaveMovedSince(Repair later) {
+    return active.containsKey(later.id) || !isAmong(repairTimes, later.id, later.createdMicros);
   }
 
   private void listOrders(Repair repair, RepairStore repairs) {
