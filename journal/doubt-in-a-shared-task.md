@@ -26,6 +26,10 @@ write of the task carries an overtaken receipt, and its partition asks for a fol
 A read that has expired, or that a restore has lost, is still dropped for the whole task once one conversation has been told. No repair is known to have changed it.
 To doubt those would put every write of every long-running stock client to a person.
 
+That had gone further (K418). With an expired read, all that were halfway there went too, so another conversation's read of 12 hours ago was no longer cited, and a later repair of it asked nobody.
+A shared task is still told of those, so that it is refused only twice a day. But they stay cited until they expire, and then go without a second refusal (`AgeingReads`). That costs one more round trip for a write that finds an expired read.
+`CitingTest.aSharedTaskCitesAReadForAllOfItsLifetime_andIsToldOfItOnlyOnce` was seen to fail, and the next test shows what stays.
+
 ## What the simulator found
 
 For a trial, its clients marked one receipt in four as overtaken. That is not committed, since it changes what each recorded seed does.

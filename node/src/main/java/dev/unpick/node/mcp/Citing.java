@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Notes each read before its agent sees it, and cites all of a task's reads with each write. None
@@ -55,6 +56,7 @@ final class Citing {
   private final ReceiptChecks checks;
   private final Bundler bundler;
   private final OvertakenReads overtaken;
+  private final AgeingReads ageing;
   private final ReadsInMemory memory =
       new ReadsInMemory(HeapShare.CITED_READS.of(Runtime.getRuntime().maxMemory()));
 
@@ -67,6 +69,7 @@ final class Citing {
     readSets = new ReadSetQuorum(catalog, groups);
     bundler = new Bundler(catalog, groups, readSets);
     overtaken = new OvertakenReads(readSets);
+    ageing = new AgeingReads(readSets, LIFETIME_MICROS);
     checks = new ReceiptChecks(catalog, groups);
   }
 
@@ -251,13 +254,14 @@ final class Citing {
                 task,
                 new ArrayList<>(reads),
                 group,
-                write.citing(overtaken.of(task, this::isCitable))));
+                write.citing(overtaken.of(task, it -> uncitable(task, List.of(it)).isEmpty()))));
   }
 
   private Reply write(
       Identity identity, String task, List<Read> reads, int group, Command.Write write) {
+    ageing.dropTold(task, reads, now());
     Reply.Refused obstacle =
-        uncitable(reads).isEmpty()
+        uncitable(task, reads).isEmpty()
             ? bundler.bundleOlder(task, reads, group, write.caller())
             : Reply.refuse(Problem.STALE_RECEIPT, "");
     // Even a write that cannot be saved goes to its partition, which may have its first answer.
@@ -272,7 +276,7 @@ final class Citing {
     if (obstacle != null && !isStale(obstacle)) {
       return obstacle;
     }
-    List<Read> stale = staleAmong(reads, write.caller());
+    List<Read> stale = staleAmong(task, reads, write.caller());
     if (reads.removeAll(readSets.forgetDropped(task, stale))) {
       return write(identity, task, reads, group, write);
     }
@@ -290,11 +294,13 @@ final class Citing {
       }
       return again;
     }
-    overtaken.note(task, stale.stream().filter(not(uncitable(reads)::contains)).toList());
+    overtaken.note(task, stale.stream().filter(not(uncitable(task, reads)::contains)).toList());
     // A partition whose clock is ahead can refuse reads that their own sources find right.
     stale = stale.isEmpty() ? reads : stale;
     readSets.change(new ReadSetCommand.MarkStale(task, ids(stale)));
-    return Reply.refuse(Problem.STALE_RECEIPT, explain(identity, stale));
+    Stream<Read> named = Stream.concat(stale.stream(), ageing.tell(task, reads, now()).stream());
+    return Reply.refuse(
+        Problem.STALE_RECEIPT, explain(identity, named.sorted(Read.OLDEST_FIRST).toList()));
   }
 
   private List<Receipt> cited(List<Read> reads, int group, Command.Write write) {
@@ -311,28 +317,25 @@ final class Citing {
 
   /**
    * Gaps, reads of tables that a rollback has taken away and, once a read has expired, all that are
-   * halfway there. Otherwise an agent that never rests would be refused at every write.
+   * halfway there. Otherwise an agent that never rests would be refused at every write. A shared task
+   * keeps its {@link AgeingReads}.
    */
-  private List<Read> uncitable(List<Read> reads) {
+  private List<Read> uncitable(String task, List<Read> reads) {
     long now = now();
-    boolean expired =
-        reads.stream()
-            .anyMatch(read -> !read.equals(Read.GAP) && now - read.micros() > LIFETIME_MICROS);
+    boolean dropsHalf =
+        !Agent.isShared(task) && reads.stream().anyMatch(read -> ageing.hasExpired(read, now));
     return reads.stream()
         .filter(
             read ->
                 read.equals(Read.GAP)
                     || !catalog.hasTable(read.receipt().partition(), read.receipt().row().table())
-                    || (expired && now - read.micros() > LIFETIME_MICROS / 2))
+                    || ageing.hasExpired(read, now)
+                    || (dropsHalf && ageing.isHalfway(read, now)))
         .toList();
   }
 
-  private boolean isCitable(Read read) {
-    return uncitable(List.of(read)).isEmpty();
-  }
-
-  private List<Read> staleAmong(List<Read> reads, Caller reader) {
-    var stale = new LinkedHashSet<>(uncitable(reads));
+  private List<Read> staleAmong(String task, List<Read> reads, Caller reader) {
+    var stale = new LinkedHashSet<>(uncitable(task, reads));
     List<Read> others = reads.stream().filter(read -> !stale.contains(read)).toList();
     Map<Receipt, Reply> replies = checks.check(receipts(others), reader);
     Reply.Refused unanswered = null;
@@ -409,7 +412,7 @@ final class Citing {
   }
 
   private boolean isExpiring(Read read) {
-    return now() - read.micros() > LIFETIME_MICROS / 2;
+    return ageing.isHalfway(read, now());
   }
 
   private static String codeOf(Read read) {

@@ -22,6 +22,8 @@ import dev.unpick.node.transport.ReplySink;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.lang.reflect.Proxy;
+import dev.unpick.testsupport.KnownBug;
+import java.time.Instant;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -37,12 +39,14 @@ class CitingTest {
   private final int shop = catalog.services().getFirst().firstPartition();
   private final int sales = catalog.services().getLast().firstPartition();
   private final Map<Integer, ReadSets> kept = new HashMap<>();
-  private final Agent agent =
+  private Agent agent =
       new Agent(
           Identity.of("ann", Role.AGENT, Duration.ofHours(1)), ReadSetCommand.taskOf("ann", "1"));
   private final Citing citing = new Citing(catalog, groups());
   private int away = Integer.MIN_VALUE;
   private long repairs;
+  private Instant now = Instant.now();
+  private List<Receipt> cited = List.of();
 
   @Test
   void aGroupThatMissedARemovalCostsNoSecondRefusal() {
@@ -71,6 +75,43 @@ class CitingTest {
     assertThat(((Reply.Refused) write()).detail()).contains("jam").doesNotContain("tea");
   }
 
+  /** One conversation has read tea a day ago, and another jam 13 hours ago. The first is told. */
+  private void tellASharedTaskOfAnExpiredRead() {
+    agent = new Agent(agent.identity(), ReadSetCommand.taskOf("ann", ""));
+    read("tea");
+    now = now.plus(Duration.ofHours(11));
+    read("jam");
+    now = now.plus(Duration.ofHours(13));
+    assertThat(((Reply.Refused) write()).detail()).contains("tea", "jam");
+    assertThat(isStale(write())).as("a mere repeat").isTrue();
+    var _ = citing.listedDecisions(agent, "");
+    assertThat(write()).isInstanceOf(Reply.Accepted.class);
+  }
+
+  @Test
+  void aSharedTaskCitesAReadForAllOfItsLifetime_andIsToldOfItOnlyOnce() {
+    tellASharedTaskOfAnExpiredRead();
+    assertThat(cited).extracting(it -> it.row().key()).containsExactly("jam");
+
+    read("milk");
+    now = now.plus(Duration.ofHours(12));
+    assertThat(write()).isInstanceOf(Reply.Accepted.class);
+    assertThat(cited).extracting(it -> it.row().key()).containsExactly("milk");
+
+    now = now.plus(Duration.ofHours(12));
+    assertThat(((Reply.Refused) write()).detail()).contains("milk");
+  }
+
+  @Test
+  void anotherConversationDoesNotWriteFromAnExpiredReadUnasked() {
+    tellASharedTaskOfAnExpiredRead();
+
+    Reply ofAnother = write();
+
+    KnownBug.stillBreaks(
+        () -> assertThat(isStale(ofAnother) || cited.stream().anyMatch(Receipt::isOvertaken)).isTrue());
+  }
+
   private void read(String key) {
     var _ = citing.execute(agent, shop, new Command.Get("items", key, List.of()));
   }
@@ -96,7 +137,8 @@ class CitingTest {
   }
 
   private Reply check(List<Receipt> receipts) {
-    return receipts.stream().allMatch(it -> it.repaired() == repairs)
+    cited = receipts;
+    return receipts.stream().allMatch(it -> it.repaired() == repairs && !it.equals(Receipt.UNVERIFIED))
         ? new Reply.Accepted()
         : Reply.refuse(Problem.STALE_RECEIPT, "");
   }
@@ -119,7 +161,7 @@ class CitingTest {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "execute" -> execute(arguments);
-                  case "clock" -> InstantSource.system();
+                  case "clock" -> InstantSource.fixed(now);
                   case "hearsLeader" -> true;
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
