@@ -49,4 +49,5 @@ Without the waiting of packets, the write in `norWhileTheBankKeepsTheShopBusyWit
 
 - A handler that relies on the returned service, and may make a call that this could not cause, waits until the repair is sealed. Its callee may have switched fields under any key, and a replay can add the call where no guard sees it.
 - By reading: a partition that takes part in one round and is away in the next keeps the first reach. If the second has let a new field become changeable, it may look that field up unguarded.
-- A service that was absent has no guard. If it is given code that calls more, a call that only its replay adds can change a switched field once more.
+- A service that was absent has no guard. If it is given code that calls more, a call that only its replay adds can change a switched field once more (`DeployedInAnOutageTest.norDoesOneThatOnlyItsReplayMakesLeaveASwitchedFieldWrong`).
+  Giving it the guard on its return was worked through, and not built. No round has surveyed its fields, so any value that it reads may be wrong. Every request to a handler with a new callee would wait for its whole catch-up, though that deployment may be what ended the outage. Three tests of that class have such a request saved.

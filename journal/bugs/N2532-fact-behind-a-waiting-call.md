@@ -9,4 +9,7 @@
 **The attempt.** Waiting calls were only withdrawn, and never corrected. That mended the case. But a repair could no longer end while such a call waits, and `OutagesTest.aRepairEndsThoughAnAmendedCallWaitsToLookUpItsCallersRow` failed.
 Going by the declared calls would do the same to every handler that declares none.
 
-**Test.** `CallsInAnOutageTest.aFactBehindAWaitingCallGetsNoOtherValueUnasked` now demands that question.
+**Test.** `CallsInAnOutageTest.aFactBehindAWaitingCallGetsNoOtherValueUnasked` now demands that question. The next test is expected to fail (K419).
+
+**Asking first** was argued again. The fact has never run on the old value, so it has nothing to keep. It could be recorded with no results, but the rules replay such a call as soon as any repair or `verify` meets it, so that needs a new kind of record in the engine, the oracle and the checks.
+Running its caller as it was sent would write a revoked value after the repair has ended, and send its outside effects.

@@ -23,6 +23,7 @@ import dev.unpick.model.history.Status;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.testkit.ShopAndBank.In;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,39 @@ final class DeployedInAnOutageTest {
     bank.holdRepair(false);
     unpick.finish(repair);
     assertThat(unpick.get(VISITS, "a")).isEqualTo(1);
+  }
+
+  /** K417. The bank has no guard, and the shop's sees no call. */
+  @Test
+  void norDoesOneThatOnlyItsReplayMakesLeaveASwitchedFieldWrong() {
+    Handler<In> visit =
+        Handler.of(
+            SEIZE,
+            2,
+            (it, in) -> {
+              if (it.row(ACCOUNTS, in.key()).get(LIMIT) == 0) {
+                it.call("visit", VISIT, in);
+              }
+            });
+    Group bank = cluster.group(BANK);
+    bank.stop(0);
+    RepairView repair = unpick.startRevoking("bot");
+    cluster.timeline().runFor(Duration.ofSeconds(3));
+    cluster.deploy(catalog(shop(), bank().handler(visit.calls(VISIT))));
+    bank.holdRepair(true);
+    bank.start();
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+
+    String input = Json.write(new In("a", 7));
+    var _ =
+        cluster.call(
+            bank, new Command.Invoke(Caller.of("ann"), "s", SEIZE.name(), input, List.of()));
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+    long meanwhile = unpick.get(VISITS, "a");
+    bank.holdRepair(false);
+    unpick.finish(repair);
+
+    KnownBug.stillBreaks(() -> assertThat(meanwhile).isEqualTo(unpick.get(VISITS, "a")));
   }
 
   @Test

@@ -317,8 +317,8 @@ final class Citing {
 
   /**
    * Gaps, reads of tables that a rollback has taken away and, once a read has expired, all that are
-   * halfway there. Otherwise an agent that never rests would be refused at every write. A shared task
-   * keeps its {@link AgeingReads}.
+   * halfway there. Otherwise an agent that never rests would be refused at every write. A shared
+   * task keeps its {@link AgeingReads}.
    */
   private List<Read> uncitable(String task, List<Read> reads) {
     long now = now();

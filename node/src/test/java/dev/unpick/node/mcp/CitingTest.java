@@ -21,10 +21,10 @@ import dev.unpick.node.replica.Groups;
 import dev.unpick.node.transport.ReplySink;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import java.lang.reflect.Proxy;
 import dev.unpick.testsupport.KnownBug;
-import java.time.Instant;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
@@ -109,7 +109,9 @@ class CitingTest {
     Reply ofAnother = write();
 
     KnownBug.stillBreaks(
-        () -> assertThat(isStale(ofAnother) || cited.stream().anyMatch(Receipt::isOvertaken)).isTrue());
+        () ->
+            assertThat(isStale(ofAnother) || cited.stream().anyMatch(Receipt::isOvertaken))
+                .isTrue());
   }
 
   private void read(String key) {
@@ -138,7 +140,8 @@ class CitingTest {
 
   private Reply check(List<Receipt> receipts) {
     cited = receipts;
-    return receipts.stream().allMatch(it -> it.repaired() == repairs && !it.equals(Receipt.UNVERIFIED))
+    return receipts.stream()
+            .allMatch(it -> it.repaired() == repairs && !it.equals(Receipt.UNVERIFIED))
         ? new Reply.Accepted()
         : Reply.refuse(Problem.STALE_RECEIPT, "");
   }
