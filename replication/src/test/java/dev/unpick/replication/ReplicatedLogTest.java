@@ -3,6 +3,7 @@ package dev.unpick.replication;
 import static dev.unpick.replication.TestNode.stagedName;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.replication.link.Lane;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -35,6 +36,22 @@ class ReplicatedLogTest {
       group.start("a");
       group.write("4");
       group.awaitEverywhere("1", "2", "3", "4");
+    }
+  }
+
+  @Test
+  void aLeaderOfANodeWithSeveralIsHeardThoughItsEntriesAreHeldUp() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      TestNode leader = group.leader();
+      leader.openAnother(root.resolve("other"));
+      for (String follower : group.followers()) {
+        group.node(follower).links.serve(Lane.RAFT, (_, _, _) -> {});
+      }
+
+      var committed = leader.propose(leader.leadingTerm, "1");
+
+      assertThat(leader.log.confirmLeadership(leader.leadingTerm).join()).isTrue();
+      assertThat(committed).isNotDone();
     }
   }
 

@@ -52,6 +52,12 @@ final class TestNode implements LogListener, AutoCloseable {
     }
   }
 
+  /** Gives it a second replica, of a group whose other members never run. */
+  void openAnother(Path folder) throws IOException {
+    var where = new Whereabouts.Fixed(List.of(name, "d", "e"), List.of(), false);
+    var _ = replication.open("other", folder, where, this);
+  }
+
   /** Completes with whether the entry committed. */
   CompletableFuture<Boolean> propose(long term, String entry) {
     return TextEntries.propose(log, term, entry, () -> entries.add(entry));

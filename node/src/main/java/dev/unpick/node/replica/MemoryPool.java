@@ -1,5 +1,7 @@
 package dev.unpick.node.replica;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -13,6 +15,9 @@ final class MemoryPool {
   static final int FEW = 64;
 
   private static final double MOST_SHARE = 0.125;
+
+  /** A node that is behind works in bursts, and would otherwise spend its time on resizing. */
+  private static final int MOST_RAISES = 4;
 
   private final long totalBytes;
   private final long leastBytes;
@@ -48,16 +53,21 @@ final class MemoryPool {
       loan.weight = retained * loan.weight + loan.used.sumThenReset();
       sum += loan.weight;
     }
+    record Raise(Loan loan, long bytes) {}
+    var raises = new ArrayList<Raise>();
     for (Loan loan : loans) {
       long earned = (long) (totalBytes * Math.min(MOST_SHARE, loan.weight / Math.max(1, sum)));
-      if (earned < loan.bytes || earned >= 3 * loan.bytes) {
-        long next = 2 * earned / 3 < leastBytes ? 0 : 2 * earned / 3;
-        if (next != loan.bytes) {
-          loan.bytes = next;
-          loan.changed.run();
-        }
+      long next = 2 * earned / 3 < leastBytes ? 0 : 2 * earned / 3;
+      if (earned < loan.bytes) {
+        loan.resize(next);
+      } else if (earned >= 3 * loan.bytes && next > loan.bytes) {
+        raises.add(new Raise(loan, next));
       }
     }
+    raises.stream()
+        .sorted(Comparator.comparingLong(it -> it.loan.bytes - it.bytes))
+        .limit(MOST_RAISES)
+        .forEach(it -> it.loan.resize(it.bytes));
   }
 
   /** One replica's part. */
@@ -73,6 +83,11 @@ final class MemoryPool {
 
     long bytes() {
       return bytes;
+    }
+
+    private void resize(long size) {
+      bytes = size;
+      changed.run();
     }
 
     /** In any unit that all of the pool's loans share. */

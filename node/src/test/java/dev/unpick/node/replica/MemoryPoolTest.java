@@ -24,6 +24,18 @@ class MemoryPoolTest {
     assertThat(loans).filteredOn(loan -> loan.bytes() > 0).isEqualTo(loans.subList(10, 20));
   }
 
+  @Test
+  void aNodeThatWorksInBurstsResizesOnlyAFewInARound() {
+    int rounds = 400;
+    for (int round = 0; round < rounds; round++) {
+      int first = round / 20 % 10 * 100;
+      loans.subList(first, first + 100).forEach(loan -> loan.use(1000));
+      pool.rebalance();
+    }
+
+    assertThat(changes).isBetween(100, 8 * rounds);
+  }
+
   private void run(List<MemoryPool.Loan> busy) {
     for (int round = 0; round < 100; round++) {
       loans.forEach(loan -> loan.use(1));

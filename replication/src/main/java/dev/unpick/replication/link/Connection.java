@@ -28,6 +28,12 @@ final class Connection implements Cork.Flushable {
   /** After this many the event loop goes on, so that a large frame holds nobody up. */
   private static final int WRITES_IN_A_ROW = 8;
 
+  /** With one read in each turn of the loop, a node would take in less the busier it became. */
+  private static final int MOST_BYTES_IN_A_TURN = 1 << 20;
+
+  /** A read of less has emptied the socket. */
+  private static final int FULL_READ_BYTES = 32 << 10;
+
   /** A node that starts meets hundreds of handshakes, which must not hold up its open links. */
   private static final Executor HANDSHAKES =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("handshakes").daemon().factory());
@@ -288,9 +294,15 @@ final class Connection implements Cork.Flushable {
   }
 
   private void read() {
-    if (closed) {
-      return;
+    for (int taken = 0, count = FULL_READ_BYTES;
+        !closed && count >= FULL_READ_BYTES && taken < MOST_BYTES_IN_A_TURN;
+        taken += count) {
+      count = readOnce();
     }
+  }
+
+  /** Returns how many bytes it took from the socket. */
+  private int readOnce() {
     try {
       ByteBuffer bytes = loop.scratch();
       int count = tls == null ? channel.read(bytes) : tls.open(channel, bytes, this::flush);
@@ -302,12 +314,14 @@ final class Connection implements Cork.Flushable {
       if (count < 0) {
         close("the peer closed the connection");
       }
+      return count;
     } catch (IOException e) {
       close(String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
       // The rest of what was read is lost, so the next bytes would not be a header.
       close("a frame could not be handled: " + e);
     }
+    return 0;
   }
 
   private void receive(ByteBuffer bytes) {

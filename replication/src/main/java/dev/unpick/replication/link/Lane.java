@@ -17,5 +17,8 @@ public enum Lane {
   DETOURS,
   CULPRITS,
   TOPOLOGY,
-  BACKUP
+  BACKUP,
+
+  /** What Raft says besides entries, from a node with several replicas. */
+  HEARTBEATS
 }

@@ -5,7 +5,9 @@ import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.disk.VoteFile.Abstention;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,9 @@ final class Elections {
    * its own vote before anybody hears of it, so the members' turns are that much further apart.
    */
   private int backOffMillis;
+
+  /** The peers that owe an answer to a pre-vote. One that is behind is not asked again and again. */
+  private final Set<String> sounded = new HashSet<>();
 
   /** That of the last term in which this replica stood. */
   private @Nullable Ballot ballot;
@@ -234,7 +239,9 @@ final class Elections {
   void pass(String peer, long term, boolean trial, Position last) {
     var ask = new Message.AskVote(term, trial, last, serials.own());
     if (trial) {
-      writes.whenDurable(() -> lock.request(peer, ask, answer -> answeredTrial(peer, ask, answer)));
+      if (sounded.add(peer)) {
+        writes.whenDurable(() -> lock.request(peer, ask, answer -> answeredTrial(peer, ask, answer)));
+      }
       return;
     }
     if (ballot == null || ballot.ask.term() != term) {
@@ -269,6 +276,7 @@ final class Elections {
   }
 
   private void answeredTrial(String peer, Message.AskVote ask, Message answer) {
+    sounded.remove(peer);
     if (isGranted(answer) && eager && mayStand() && ask.term() == consensus.term() + 1) {
       consensus.granted(peer, ask);
     }

@@ -27,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -336,6 +338,33 @@ class LinksTest {
     try (var _ = echo(null)) {
       assertThatThrownBy(() -> echo(null)).hasMessageContaining(address.toString());
     }
+  }
+
+  @Test
+  void aLoopWithLongTurnsTakesMoreThanOneBufferInEach() throws Exception {
+    LinkConfig.Tls tls = certificate("trusted");
+    int buffers = 128;
+    var turns = new AtomicInteger();
+    try (Links server = echo(tls);
+        Links client = client("secret", tls)) {
+      server.serve(Lane.COMMANDS, (_, _, respond) -> respond.accept(HELLO));
+      ask(client, "server", HELLO).join();
+      dawdle(server, turns);
+
+      ask(client, "server", new byte[buffers * (64 << 10)]).join();
+
+      assertThat(turns).hasValueLessThan(buffers);
+    }
+  }
+
+  private static void dawdle(Links links, AtomicInteger turns) {
+    links.schedule(
+        0,
+        () -> {
+          turns.incrementAndGet();
+          LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+          dawdle(links, turns);
+        });
   }
 
   private Links echo(LinkConfig.@Nullable Tls tls) throws IOException {

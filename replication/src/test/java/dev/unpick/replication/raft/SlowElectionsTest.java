@@ -73,6 +73,20 @@ class SlowElectionsTest extends SimulatedGroup {
     assertThat(leader().name).isNotEqualTo(candidates.getFirst());
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aPeerThatIsBehindIsAskedForOnePreVoteAtATime(long seed) throws IOException {
+    found(seed);
+    network.runFor(1000);
+    network.turnsAway = (_, request) -> request instanceof Message.AskVote;
+    network.sent.clear();
+
+    cluster.kill(leader().name);
+    network.runFor(RaftGroup.VOTE_LIFETIME_MILLIS);
+
+    assertThat(network.sent.get(Message.AskVote.class)).as("two ask two each").isEqualTo(4);
+  }
+
   private List<String> ownFilesOf(List<String> nodes) throws IOException {
     var contents = new ArrayList<String>();
     for (String node : nodes) {
