@@ -30,7 +30,6 @@ import org.slf4j.LoggerFactory;
 final class LeaderWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderWarmUp.class);
 
-  private static final long TOTAL_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
   private static final int REQUESTS = 15_000;
 
@@ -39,13 +38,13 @@ final class LeaderWarmUp {
 
   private final String replica;
   private final LongFunction<Machine> throwaway;
-  private long nanosLeft = TOTAL_NANOS;
+  private final PracticeTime time;
   private int requestsLeft;
   private boolean yieldsToRepair;
-  private long restUntilNanos = System.nanoTime();
 
   /** The function opens a machine on the replica's store, at a time. */
-  LeaderWarmUp(String replica, LongFunction<Machine> throwaway) {
+  LeaderWarmUp(String replica, PracticeTime time, LongFunction<Machine> throwaway) {
+    this.time = time;
     this.replica = replica;
     this.throwaway = throwaway;
   }
@@ -67,13 +66,10 @@ final class LeaderWarmUp {
     }
   }
 
-  /** It works at most half of the time, so that the replica keeps up with its log. */
   boolean isKeen(RepairBudget budget) {
-    long now = System.nanoTime();
-    return nanosLeft > 0
-        && requestsLeft > 0
-        && now - restUntilNanos >= 0
-        && !(yieldsToRepair && budget.isRepairing(now));
+    return requestsLeft > 0
+        && !time.isSpent()
+        && !(yieldsToRepair && budget.isRepairing(System.nanoTime()));
   }
 
   /**
@@ -90,16 +86,21 @@ final class LeaderWarmUp {
   }
 
   void practise(Batch next, long now) {
+    long start = System.nanoTime();
+    if (!time.take(start)) {
+      return;
+    }
     try {
-      runRequests(next, now);
+      runRequests(next, now, start);
     } catch (RuntimeException | AssertionError | LinkageError e) {
       LOG.info("{}: it stops practising to lead: {}", replica, e.toString());
       stop();
+    } finally {
+      time.end(start, System.nanoTime());
     }
   }
 
-  private void runRequests(Batch next, long now) {
-    long start = System.nanoTime();
+  private void runRequests(Batch next, long now, long start) {
     Machine machine = null;
     for (Batch.Append record : next.records()) {
       Action action = HistoryCodec.ACTION.decode(record.bytes());
@@ -116,9 +117,6 @@ final class LeaderWarmUp {
     if (machine != null) {
       machine.drain(now);
     }
-    long spent = System.nanoTime() - start;
-    nanosLeft -= spent;
-    restUntilNanos = start + 2 * spent;
   }
 
   /**

@@ -2,25 +2,59 @@ package dev.unpick.node.replica;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What a node does before it stops on purpose, within the {@link StopLimits}. */
 record PlannedStop(
     Map<Integer, Replica> replicas, Admin admin, Dispatcher dispatcher, Executor workers) {
   private static final Duration HANDOVER_LIMIT = Duration.ofSeconds(2);
+  private static final Duration GENTLE_GAP = Duration.ofMillis(80);
+  static final Duration GENTLE_SPAN = Duration.ofSeconds(8);
 
-  /** Hands leaderships over, lets outside calls end, and takes snapshots. */
-  void prepare() {
-    awaitAll(
-        replicas.entrySet().stream().map(it -> retire(it.getKey(), it.getValue())).toList(),
-        StopLimits.HANDOVERS);
+  /**
+   * Hands leaderships over, lets outside calls end, and takes snapshots.
+   *
+   * @param isYoung whether a node has only just started, as the last one of a rolling restart has
+   */
+  void prepare(Predicate<String> isYoung) {
+    List<Integer> gentle =
+        replicas.keySet().stream().filter(it -> isBusyBeside(replicas.get(it), isYoung)).toList();
+    var handovers = new ArrayList<CompletableFuture<?>>();
+    replicas.forEach(
+        (group, replica) -> {
+          long delay = delayOf(Math.max(0, gentle.indexOf(group)), gentle.size()).toMillis();
+          Executor later = CompletableFuture.delayedExecutor(delay, TimeUnit.MILLISECONDS, workers);
+          handovers.add(
+              CompletableFuture.completedFuture(group)
+                  .thenComposeAsync(_ -> retire(group, replica), later));
+        });
+    awaitAll(handovers, StopLimits.HANDOVERS);
     dispatcher.close(StopLimits.ATTEMPTS);
     snapshot();
+  }
+
+  private static boolean isBusyBeside(@Nullable Replica replica, Predicate<String> fellow) {
+    if (replica == null || replica.load() == Balancer.Load.IDLE) {
+      return false;
+    }
+    ReplicaStatus own = replica.status();
+    return own.members().stream().filter(it -> !it.equals(own.node())).anyMatch(fellow);
+  }
+
+  /**
+   * A young node gets busy leaders one by one, so it compiles their code under part of the load.
+   */
+  static Duration delayOf(int place, int leaders) {
+    Duration spread = GENTLE_SPAN.dividedBy(Math.max(1, leaders));
+    return (spread.compareTo(GENTLE_GAP) < 0 ? spread : GENTLE_GAP).multipliedBy(place);
   }
 
   void snapshot() {

@@ -47,6 +47,7 @@ record Services(
     Executor fileThreads,
     NodeMemory memory,
     NodeLoad load,
+    PracticeTime practiceTime,
     IntFunction<CompletableFuture<Survey>> survey,
     IntPredicate mayLead,
     Witnesses witnesses) {

@@ -16,6 +16,7 @@ import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -61,11 +62,30 @@ class LeaderWarmUpTest {
     Batch batch = Objects.requireNonNull(leader.drain(later).batch());
     inserts.set(0);
 
-    new LeaderWarmUp("group-1", _ -> machines.get()).practise(batch, later);
+    var time = new PracticeTime(System.nanoTime());
+    new LeaderWarmUp("group-1", time, _ -> machines.get()).practise(batch, later);
+    time.end(0, PracticeTime.TOTAL_NANOS);
+    new LeaderWarmUp("group-2", time, _ -> machines.get()).practise(batch, later);
 
     assertThat(inserts).hasValue(1);
     assertThat(store.recordCount()).isEqualTo(1);
     assertThat(store.apply(batch)).isTrue();
+  }
+
+  @Test
+  void aNodesReplicasPractiseOneAtATime_forHalfOfTheTime_untilItsTotalIsSpent() {
+    var time = new PracticeTime(0);
+    long slice = PracticeTime.TOTAL_NANOS / 10;
+    var begun = new ArrayList<Long>();
+    for (long step = 0; step < 100; step++) {
+      if (time.take(step * slice)) {
+        assertThat(time.take(step * slice)).isFalse();
+        time.end(step * slice, (step + 1) * slice);
+        begun.add(step);
+      }
+    }
+
+    assertThat(begun).containsExactly(0L, 2L, 4L, 6L, 8L, 10L, 12L, 14L, 16L, 18L);
   }
 
   /** A new partition runs nothing until it has heard from the coordinator. */

@@ -62,7 +62,9 @@ final class Elections {
    */
   private int backOffMillis;
 
-  /** The peers that owe an answer to a pre-vote. One that is behind is not asked again and again. */
+  /**
+   * The peers that owe an answer to a pre-vote. One that is behind is not asked again and again.
+   */
   private final Set<String> sounded = new HashSet<>();
 
   /** That of the last term in which this replica stood. */
@@ -240,7 +242,8 @@ final class Elections {
     var ask = new Message.AskVote(term, trial, last, serials.own());
     if (trial) {
       if (sounded.add(peer)) {
-        writes.whenDurable(() -> lock.request(peer, ask, answer -> answeredTrial(peer, ask, answer)));
+        writes.whenDurable(
+            () -> lock.request(peer, ask, answer -> answeredTrial(peer, ask, answer)));
       }
       return;
     }
