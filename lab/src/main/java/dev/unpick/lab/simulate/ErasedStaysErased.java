@@ -166,8 +166,10 @@ final class ErasedStaysErased implements Checker {
   @Override
   public void ended() {
     Map<String, Erasure> shown = new HashMap<>();
-    inspector.erasures(Long.MAX_VALUE, Integer.MAX_VALUE).forEach(it -> shown.put(it.reason(), it));
-    checkLost(shown.values());
+    // An order that a restore has saved is listed twice if its unanswered client repeats it.
+    List<Erasure> listed = inspector.erasures(Long.MAX_VALUE, Integer.MAX_VALUE);
+    listed.forEach(it -> shown.put(it.reason(), it));
+    checkLost(listed);
     if (!shown.isEmpty()) {
       replicas.stores().forEach(store -> laterWrites.note(Replicas.history(store).values()));
     }

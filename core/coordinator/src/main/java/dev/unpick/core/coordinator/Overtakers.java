@@ -296,7 +296,8 @@ final class Overtakers {
             Report report = reports.of(partition);
             return report != null && report.lastDone() >= repair.epoch();
           })) {
-        repair.shares = repair.shares.stream().map(it -> asPublished(repair, it)).toList();
+        repairStore.noteVotes(
+            repair, repair.shares.stream().map(it -> asPublished(repair, it)).toList());
         repairStore.save(repair);
       }
     }
