@@ -45,6 +45,9 @@ final class FetchRoom {
   /** By group, the least that it is known to take. History that is here already takes nothing. */
   private final Map<Integer, Long> needs = new HashMap<>();
 
+  /** By group, what its last fetch took beside its downloads, as for copies of its own history. */
+  private final Map<Integer, Long> copies = new HashMap<>();
+
   private final Map<Integer, Complaint> complaints = new ConcurrentHashMap<>();
 
   /** By group, what its snapshot would take with nothing here. */
@@ -100,14 +103,17 @@ final class FetchRoom {
       most += missingBytes(offered, name);
     }
     wholeSizes.put(group, offered.files().values().stream().mapToLong(sizeOf).sum());
+    var guarded = new Guarded(group, offered);
     try {
       claim(group, most);
-      T built = build.from(new Guarded(group, offered));
+      T built = build.from(guarded);
       forgetNeed(group);
       return built;
     } catch (IOException | RuntimeException e) {
       if (e instanceof PeerSnapshot.Postponed || usableBytes() < 0) {
+        long before = usableBytes();
         offered.discard();
+        noteCopies(group, usableBytes() - before - guarded.fetchedBytes, guarded.takenBytes);
       }
       throw e;
     } finally {
@@ -116,7 +122,7 @@ final class FetchRoom {
   }
 
   private synchronized void claim(int group, long most) throws IOException {
-    long need = Math.min(most, needs.getOrDefault(group, 0L));
+    long need = Math.min(most + copies.getOrDefault(group, 0L), needs.getOrDefault(group, 0L));
     long deadline = System.nanoTime() + patience.toNanos();
     while (claims.isEmpty() ? usableBytes() < need : !fitsBesideOthers(most)) {
       long left = deadline - System.nanoTime();
@@ -151,8 +157,17 @@ final class FetchRoom {
     return new PeerSnapshot.Postponed(text);
   }
 
+  /** Of a fetch that has run out of room. One that was not let in has shown nothing new. */
+  private synchronized void noteCopies(int group, long copiedBytes, long downloadBytes) {
+    if (claims.containsKey(group) && copiedBytes > 0) {
+      copies.put(group, copiedBytes);
+      var _ = postpone(group, copiedBytes + downloadBytes);
+    }
+  }
+
   private synchronized void forgetNeed(int group) {
     needs.remove(group);
+    copies.remove(group);
   }
 
   private synchronized void release(int group) {
@@ -177,6 +192,7 @@ final class FetchRoom {
     private final int group;
     private final PeerSnapshot offered;
     private long takenBytes;
+    private long fetchedBytes;
 
     Guarded(int group, PeerSnapshot offered) {
       this.group = group;
@@ -211,6 +227,7 @@ final class FetchRoom {
         throw postpone(group, takenBytes);
       }
       offered.fetch(name, check);
+      fetchedBytes = takenBytes;
     }
   }
 }

@@ -123,6 +123,26 @@ class FetchRoomTest {
   }
 
   @Test
+  void whatABuildCopiesOfItsOwnCountsToo() {
+    free = 150;
+    var offer = new Offer();
+    FetchRoom.Build<Boolean> copying =
+        files -> {
+          offer.parts.put("own history", 20L);
+          free -= 20;
+          return take(files, FILES);
+        };
+
+    for (int attempt = 0; attempt < 5; attempt++) {
+      assertThatThrownBy(() -> room.fetch(1, offer, copying)).isInstanceOf(PeerSnapshot.Postponed.class);
+    }
+
+    assertThat(fetched).isEqualTo(60);
+    assertThat(room.problemOf(1)).contains("lacks room for the snap");
+    assertThat(room.shouldStartOver(1, 20)).isTrue();
+  }
+
+  @Test
   void onlyWhatIsFetchedHasToFit() throws IOException {
     free = 80;
     assertThat(room.<Boolean>fetch(1, new Offer(), files -> take(files, List.of("c")))).isTrue();

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -36,6 +37,12 @@ public final class Links<M> {
   private static final int WINDOW_PACKETS = 128;
   private static final long RESEND_MICROS = 150_000;
 
+  /** A packet is as large as its largest message. Past this size, it may wait for its turn. */
+  private static final int LARGE_BYTES = 4 * PACKET_BYTES;
+
+  /** A silent peer gets a large packet ever more rarely, down to once in this many resend times. */
+  private static final int MOST_RESEND_TIMES = 16;
+
   /** Only ever read. */
   private static final Peer UNUSED = new Peer();
 
@@ -46,6 +53,13 @@ public final class Links<M> {
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private long arrivedBytes;
   private long abandonedIn;
+
+  /** In a flush, what is left for large packets that exceed their peers' shares. */
+  private long spareBytes;
+
+  /** The peer that last drew on that. The next flush begins behind it. */
+  private int lastDrawn = Integer.MIN_VALUE;
+
   private final Codec<M> codec;
   private final Register<Map<Integer, Peer>> peers;
   private final StateTable<PacketKey, byte[]> packets;
@@ -54,7 +68,7 @@ public final class Links<M> {
   private final Map<Integer, Long> limits = new HashMap<>();
 
   /** The peers that may be owed a packet or an acknowledgement. Thousands of others may not be. */
-  private final Map<Integer, Peer> active = new TreeMap<>();
+  private final NavigableMap<Integer, Peer> active = new TreeMap<>();
 
   private record PacketKey(int peer, long number) {}
 
@@ -69,6 +83,13 @@ public final class Links<M> {
     long waitingSince;
     long unansweredSince;
     int window = WINDOW_PACKETS;
+    int resendTimes = 1;
+
+    /** Of the next packet, if that has been read and has not had its turn. */
+    long heldBytes;
+
+    long drawnBytes;
+    long drawnAt;
     boolean owedAck;
     long arrived;
     long proven;
@@ -81,6 +102,11 @@ public final class Links<M> {
     boolean maySend(long limit, long bytes) {
       return sent < Math.min(Math.min(sealed, limit), acknowledged + window)
           && totals[slot(sent)] - totals[slot(acknowledged)] < bytes;
+    }
+
+    /** Only while a packet is unacknowledged. */
+    long oldestBytes() {
+      return totals[slot(acknowledged + 1)] - totals[slot(acknowledged)];
     }
 
     void countSent(int bytes) {
@@ -211,6 +237,9 @@ public final class Links<M> {
         packets.putLazily(new PacketKey(by, ++peer.acknowledged), null);
       }
       peer.window = WINDOW_PACKETS;
+      peer.resendTimes = 1;
+      peer.heldBytes = 0;
+      peer.drawnBytes = 0;
       peer.waitingSince = now;
       peer.unansweredSince = now;
       movedAt.put(by, now);
@@ -235,13 +264,20 @@ public final class Links<M> {
 
   /**
    * The same, with about a number of bytes on their way to all peers together. Those that have a
-   * backlog share them evenly, and each may always have one packet.
+   * backlog share them evenly, and each may always have one small packet. Large ones that exceed a
+   * share take turns in as many bytes again.
    */
   public void flush(long now, long bytes) {
     store();
     long behind = active.values().stream().filter(peer -> peer.sealed > peer.acknowledged).count();
     long each = Math.clamp(bytes / Math.max(1, behind), 1, QuotaMeter.LIMIT);
-    active.forEach((number, peer) -> flush(number, peer, each, now));
+    spareBytes = Math.max(1, bytes);
+    for (Peer peer : active.values()) {
+      spareBytes -= Math.abs(now - peer.drawnAt) > RESEND_MICROS ? 0 : peer.drawnBytes;
+    }
+    int turn = lastDrawn;
+    active.tailMap(turn, false).forEach((number, peer) -> flush(number, peer, each, now));
+    active.headMap(turn, true).forEach((number, peer) -> flush(number, peer, each, now));
     active.values().removeIf(peer -> peer.sealed <= peer.acknowledged);
   }
 
@@ -254,17 +290,41 @@ public final class Links<M> {
       peer.sent = peer.acknowledged;
       peer.waitingSince = now;
       peer.unansweredSince = now;
-    } else if (Math.abs(now - peer.waitingSince) > RESEND_MICROS) {
+    } else if (Math.abs(now - peer.waitingSince) > peer.resendTimes * RESEND_MICROS
+        && fits(peer.oldestBytes(), bytes)) {
       // A silent peer gets one packet at a time until it answers.
+      int most = Math.clamp(peer.oldestBytes() / LARGE_BYTES, 1, MOST_RESEND_TIMES);
+      peer.resendTimes = Math.min(2 * peer.resendTimes, most);
+      peer.heldBytes = 0;
       peer.sent = peer.acknowledged;
       peer.window = 1;
       peer.waitingSince = now;
     }
-    while (peer.maySend(limitFor(to), bytes)) {
+    while (peer.maySend(limitFor(to), bytes) && fits(peer.heldBytes, bytes)) {
       Frame.Packet packet = packet(to, peer.sent + 1);
-      peer.countSent(packet.messages().length);
+      int size = packet.messages().length;
+      peer.heldBytes = size;
+      if (!fits(size, bytes)) {
+        return;
+      }
+      peer.heldBytes = 0;
+      if (exceeds(size, bytes)) {
+        spareBytes -= size;
+        lastDrawn = to;
+        peer.drawnBytes = size;
+        peer.drawnAt = now;
+      }
+      peer.countSent(size);
       post.send(to, packet);
     }
+  }
+
+  private boolean fits(long packetBytes, long share) {
+    return spareBytes > 0 || !exceeds(packetBytes, share);
+  }
+
+  private static boolean exceeds(long packetBytes, long share) {
+    return packetBytes > Math.max(LARGE_BYTES, share);
   }
 
   private Frame.Packet packet(int to, long number) {

@@ -10,6 +10,7 @@ import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 final class LinksTest {
@@ -58,6 +59,43 @@ final class LinksTest {
         post.drain(null).outputs().stream().map(Output.Send.class::cast).toList();
     assertThat(sent.stream().mapToInt(it -> it.message().length).sum()).isLessThan(memory / 4);
     assertThat(sent.stream().map(Output.Send::group).distinct()).hasSize(peers);
+  }
+
+  /** Of 48 peers, each of which is owed ten calls of 250 KB, only the last answers. */
+  @Test
+  void largePacketsTakeTurnsWithinThatMemory_andSilentPeersKeepNoOtherWaiting() {
+    int memory = 8 << 20;
+    int peers = 48;
+    int last = 1 + peers;
+    var post = new Outputs(1);
+    var large =
+        new Links<>(
+            new Staging(new MemoryStore(), 1, 4, () -> memory), Spaces.PACKETS, 0, post, Codec.BYTES);
+    for (int call = 0; call < peers * 10; call++) {
+      large.send(2 + call % peers, new byte[250_000]);
+    }
+    var lateSends = new TreeMap<Integer, Integer>();
+
+    for (long now = 0; now < 30_000_000; now += 10_000) {
+      large.flush(now);
+      post.stamp(_ -> new Envelope.Stamps(Stamp.NONE, 0, List.of(), Stamp.NONE, Stamp.NONE));
+      long bytes = 0;
+      for (Output output : post.drain(null).outputs()) {
+        var sent = (Output.Send) output;
+        bytes += sent.message().length;
+        if (sent.group() == last) {
+          large.acknowledged(last, large.acknowledgedBy(last) + 1, now);
+        } else if (now >= 20_000_000) {
+          lateSends.merge(sent.group(), 1, Integer::sum);
+        }
+      }
+      assertThat(bytes).isLessThan(memory / 4);
+    }
+
+    assertThat(large.backlogTo(last)).isZero();
+    assertThat(lateSends).hasSize(peers - 1);
+    assertThat(lateSends.values()).allMatch(count -> count >= 3 && count <= 5);
+    assertThat(large.unansweredFor(20_000_000, 30_000_000)).hasSize(peers - 1);
   }
 
   @Test
