@@ -5,7 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.DiskRoom;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Reply;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
 import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +58,35 @@ final class FullDisksTest {
     shop.runFor(30);
     assertThat(shop.cents(shop.transfer).stream().mapToLong(it -> it).sum())
         .isEqualTo(100L * PURCHASES);
+  }
+
+  /** At some of these moments the repair has sealed the shop, and the bank has yet to come to rest. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 10, 15, 20, 25, 30, 35, 40, 50, 60, 80})
+  void theShopGoesOnSelling_wheneverTheRepairIsPaused(int afterMillis) {
+    buyMany();
+    unpick.settleAfterEachWrite(false);
+    RepairView repair = unpick.startRevoking("bot");
+    var saved = new AtomicInteger();
+    String input = Json.write(new Purchases.Buy("cy", "box", "transfer"));
+    var order = new Command.Invoke(Caller.of("web"), "", "buy", input, List.of());
+    for (int millis = 0; millis < afterMillis; millis++) {
+      unpick.cluster().partitionOf("shop", "cy").submit(order, reply -> saved.addAndGet(reply instanceof Reply.Done ? 1 : 0));
+      unpick.cluster().timeline().runFor(Duration.ofMillis(1));
+    }
+
+    bank.diskRoom = DiskRoom.NONE;
+    shop.runFor(5);
+
+    assertThatNoException().isThrownBy(() -> shop.buy("di", "box", "transfer"));
+    assertThat(unpick.show(repair).holdingUp())
+        .allMatch(it -> it.toString().contains("has no room on its disks"));
+
+    bank.diskRoom = DiskRoom.ENOUGH;
+    unpick.finish(repair);
+    shop.runFor(30);
+    assertThat(shop.cents(shop.transfer).stream().mapToLong(it -> it).sum())
+        .isEqualTo(100L * (PURCHASES + 1 + saved.get()));
   }
 
   @Test

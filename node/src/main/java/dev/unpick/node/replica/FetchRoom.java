@@ -103,17 +103,14 @@ final class FetchRoom {
       most += missingBytes(offered, name);
     }
     wholeSizes.put(group, offered.files().values().stream().mapToLong(sizeOf).sum());
-    var guarded = new Guarded(group, offered);
     try {
       claim(group, most);
-      T built = build.from(guarded);
+      T built = build.from(new Guarded(group, offered));
       forgetNeed(group);
       return built;
     } catch (IOException | RuntimeException e) {
       if (e instanceof PeerSnapshot.Postponed || usableBytes() < 0) {
-        long before = usableBytes();
         offered.discard();
-        noteCopies(group, usableBytes() - before - guarded.fetchedBytes, guarded.takenBytes);
       }
       throw e;
     } finally {
@@ -157,12 +154,11 @@ final class FetchRoom {
     return new PeerSnapshot.Postponed(text);
   }
 
-  /** Of a fetch that has run out of room. One that was not let in has shown nothing new. */
-  private synchronized void noteCopies(int group, long copiedBytes, long downloadBytes) {
-    if (claims.containsKey(group) && copiedBytes > 0) {
-      copies.put(group, copiedBytes);
-      var _ = postpone(group, copiedBytes + downloadBytes);
-    }
+  /** Others write to the disk too, and no copy is larger than the snapshot. */
+  private synchronized PeerSnapshot.Postponed runOut(int group, long downloads, long otherBytes) {
+    long copied = Math.clamp(otherBytes, 0, wholeSizes.getOrDefault(group, 0L));
+    copies.put(group, copied);
+    return postpone(group, downloads + copied);
   }
 
   private synchronized void forgetNeed(int group) {
@@ -191,8 +187,8 @@ final class FetchRoom {
   private final class Guarded implements PeerSnapshot {
     private final int group;
     private final PeerSnapshot offered;
+    private final long usableAtFirst = usableBytes();
     private long takenBytes;
-    private long fetchedBytes;
 
     Guarded(int group, PeerSnapshot offered) {
       this.group = group;
@@ -222,12 +218,12 @@ final class FetchRoom {
     @Override
     public void fetch(String name, Check check) throws IOException {
       long bytes = missingBytes(offered, name);
-      takenBytes += bytes;
-      if (bytes > 0 && bytes > usableBytes()) {
-        throw postpone(group, takenBytes);
+      long usable = usableBytes();
+      if (bytes > 0 && bytes > usable) {
+        throw runOut(group, takenBytes + bytes, usableAtFirst - usable - takenBytes);
       }
+      takenBytes += bytes;
       offered.fetch(name, check);
-      fetchedBytes = takenBytes;
     }
   }
 }

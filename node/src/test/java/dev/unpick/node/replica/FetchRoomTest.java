@@ -128,9 +128,12 @@ class FetchRoomTest {
     var offer = new Offer();
     FetchRoom.Build<Boolean> copying =
         files -> {
-          offer.parts.put("own history", 20L);
           free -= 20;
-          return take(files, FILES);
+          try {
+            return take(files, FILES);
+          } finally {
+            free += 20;
+          }
         };
 
     for (int attempt = 0; attempt < 5; attempt++) {

@@ -140,7 +140,7 @@ final class BusyPartition {
         Map.of(),
         MovePage.NONE,
         false,
-        List.of());
+        List.of(), false);
   }
 
   private Report.Progress progress(Directive.Drive drive, long now) {

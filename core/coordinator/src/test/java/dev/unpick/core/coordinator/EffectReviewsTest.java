@@ -280,7 +280,7 @@ class EffectReviewsTest {
             Map.of(),
             MovePage.NONE,
             false,
-            List.of());
+            List.of(), false);
     reports.partitions().forEach(partition -> reports.take(partition, report, now));
   }
 }

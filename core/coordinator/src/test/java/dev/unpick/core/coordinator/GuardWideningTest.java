@@ -99,6 +99,6 @@ final class GuardWideningTest {
         Map.of(),
         MovePage.NONE,
         false,
-        List.of());
+        List.of(), false);
   }
 }

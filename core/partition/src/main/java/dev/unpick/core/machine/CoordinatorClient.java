@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A partition's dealings with the coordinator: it obeys directives, and sends reports. */
 final class CoordinatorClient {
+  /** A disk that is only getting low has repairs pause for less. */
+  private static final long PAUSE_MICROS = 1_000_000;
+
   /** A restore does again all the repairs whose ends some partition had not stored. */
   private static final long POSTPONED_MICROS = 5_000_000;
 
@@ -85,6 +88,10 @@ final class CoordinatorClient {
   private long furthestClock;
   private long storedAt;
   private long reviewedFrom;
+
+  /** 0 while its disks have room for repairs. */
+  private long roomlessSince;
+
   private Lapse lapse = Lapse.NONE;
 
   CoordinatorClient(
@@ -381,6 +388,12 @@ final class CoordinatorClient {
     return draft.applying() ? draft.awaiting(unconfirmed) : draft;
   }
 
+  void noteRoom(boolean hasRoom, long now) {
+    if (hasRoom || roomlessSince == 0) {
+      roomlessSince = hasRoom ? 0 : now;
+    }
+  }
+
   /** Reports if it is time. Call it last before a seal, so that the report matches the batch. */
   void flush(long now) {
     asBystander(
@@ -427,7 +440,8 @@ final class CoordinatorClient {
             claims,
             outbox.permits().moves().page(),
             repairs.isOpen() && parts.staging().postpones(),
-            repairs.epochsWithoutSlips());
+            repairs.epochsWithoutSlips(),
+ roomlessSince != 0 && Math.abs(now - roomlessSince) > PAUSE_MICROS);
     var footing =
         new Lineage.Footing(
             stamp.get(),

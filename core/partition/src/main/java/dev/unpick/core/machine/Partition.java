@@ -345,6 +345,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
   public boolean work(long now) {
     lookups.resumeCommitted(now);
     boolean hasRoom = room.get() == DiskRoom.ENOUGH;
+    coordinatorClient.noteRoom(hasRoom, now);
     boolean calls = hasRoom && inbox.work(now);
     boolean postings = hasRoom && reposts.work(now);
     boolean receipts = reading.work();

@@ -70,7 +70,7 @@ public final class ControlCodec {
         .flag(report.databaseLags())
         .map(report.claims(), Encoder::number, Claimed.CODEC.writer());
     MovePage.CODEC.writer().accept(out, report.moves());
-    out.flag(report.postpones()).list(report.withoutSlips(), Encoder::number);
+    out.flag(report.postpones()).list(report.withoutSlips(), Encoder::number).flag(report.lacksRoom());
   }
 
   private static Report readReport(Decoder in) {
@@ -100,7 +100,8 @@ public final class ControlCodec {
         in.hasMore() ? in.map(Decoder::number, Claimed.CODEC.reader()) : Map.of(),
         in.hasMore() ? MovePage.CODEC.reader().apply(in) : MovePage.NONE,
         in.hasMore() && in.flag(),
-        in.hasMore() ? in.list(Decoder::number) : List.of());
+        in.hasMore() ? in.list(Decoder::number) : List.of(),
+        in.hasMore() && in.flag());
   }
 
   private static List<ListSize> readQuestions(Decoder in) {

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param postpones no open repair has touched it, and its next leader may lack the latest news of
  *     them. That one still has every block, and knows which epochs are being applied
  * @param withoutSlips the epochs whose revocations mean the same here without their cuts
+ * @param lacksRoom its repairs have stood still for some time, since its disks are low
  */
 public record Report(
     Version version,
@@ -58,7 +59,8 @@ public record Report(
     Map<Long, Claimed> claims,
     MovePage moves,
     boolean postpones,
-    List<Long> withoutSlips) {
+    List<Long> withoutSlips,
+    boolean lacksRoom) {
 
   /** It asks for nothing to leave. */
   public Report withoutClaims() {
@@ -103,7 +105,8 @@ public record Report(
         claims,
         moves,
         postpones,
-        withoutSlips);
+        withoutSlips,
+        lacksRoom);
   }
 
   /**
