@@ -465,9 +465,10 @@ class ErasureTest {
 
   @Test
   void aDatabasesPlaceNeedsATablesName() {
-    var attached = TestCluster.of(Attached.service("db"));
+    var attached =
+        TestCluster.of(new Catalog().add(Attached.service("db"), 1), Settings.defaults("test"));
 
-    assertThatThrownBy(() -> attached.erase(List.of("db."), ANN))
+    assertThatThrownBy(() -> attached.startErasing(List.of("db."), ANN))
         .hasMessageContaining("name a table, as db.TABLE");
   }
 

@@ -1,24 +1,24 @@
 package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.unpick.core.DiskRoom;
-import dev.unpick.model.api.RepairView;
-import dev.unpick.model.store.Spaces;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.store.Spaces;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
 import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bank's disks have no room, while the shop's have. */
 final class FullDisksTest {
@@ -60,7 +60,9 @@ final class FullDisksTest {
         .isEqualTo(100L * PURCHASES);
   }
 
-  /** At some of these moments the repair has sealed the shop, and the bank has yet to come to rest. */
+  /**
+   * At some of these moments the repair has sealed the shop, and the bank has yet to come to rest.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 5, 10, 15, 20, 25, 30, 35, 40, 50, 60, 80})
   void theShopGoesOnSelling_wheneverTheRepairIsPaused(int afterMillis) {
@@ -71,7 +73,10 @@ final class FullDisksTest {
     String input = Json.write(new Purchases.Buy("cy", "box", "transfer"));
     var order = new Command.Invoke(Caller.of("web"), "", "buy", input, List.of());
     for (int millis = 0; millis < afterMillis; millis++) {
-      unpick.cluster().partitionOf("shop", "cy").submit(order, reply -> saved.addAndGet(reply instanceof Reply.Done ? 1 : 0));
+      unpick
+          .cluster()
+          .partitionOf("shop", "cy")
+          .submit(order, reply -> saved.addAndGet(reply instanceof Reply.Done ? 1 : 0));
       unpick.cluster().timeline().runFor(Duration.ofMillis(1));
     }
 

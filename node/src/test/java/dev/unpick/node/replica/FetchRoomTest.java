@@ -137,7 +137,8 @@ class FetchRoomTest {
         };
 
     for (int attempt = 0; attempt < 5; attempt++) {
-      assertThatThrownBy(() -> room.fetch(1, offer, copying)).isInstanceOf(PeerSnapshot.Postponed.class);
+      assertThatThrownBy(() -> room.fetch(1, offer, copying))
+          .isInstanceOf(PeerSnapshot.Postponed.class);
     }
 
     assertThat(fetched).isEqualTo(60);

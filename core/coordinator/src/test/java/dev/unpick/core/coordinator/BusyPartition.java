@@ -140,7 +140,8 @@ final class BusyPartition {
         Map.of(),
         MovePage.NONE,
         false,
-        List.of(), false);
+        List.of(),
+        false);
   }
 
   private Report.Progress progress(Directive.Drive drive, long now) {

@@ -280,7 +280,8 @@ class EffectReviewsTest {
             Map.of(),
             MovePage.NONE,
             false,
-            List.of(), false);
+            List.of(),
+            false);
     reports.partitions().forEach(partition -> reports.take(partition, report, now));
   }
 }

@@ -99,6 +99,7 @@ final class GuardWideningTest {
         Map.of(),
         MovePage.NONE,
         false,
-        List.of(), false);
+        List.of(),
+        false);
   }
 }

@@ -441,7 +441,7 @@ final class CoordinatorClient {
             outbox.permits().moves().page(),
             repairs.isOpen() && parts.staging().postpones(),
             repairs.epochsWithoutSlips(),
- roomlessSince != 0 && Math.abs(now - roomlessSince) > PAUSE_MICROS);
+            roomlessSince != 0 && Math.abs(now - roomlessSince) > PAUSE_MICROS);
     var footing =
         new Lineage.Footing(
             stamp.get(),

@@ -70,7 +70,9 @@ public final class ControlCodec {
         .flag(report.databaseLags())
         .map(report.claims(), Encoder::number, Claimed.CODEC.writer());
     MovePage.CODEC.writer().accept(out, report.moves());
-    out.flag(report.postpones()).list(report.withoutSlips(), Encoder::number).flag(report.lacksRoom());
+    out.flag(report.postpones())
+        .list(report.withoutSlips(), Encoder::number)
+        .flag(report.lacksRoom());
   }
 
   private static Report readReport(Decoder in) {

@@ -70,7 +70,11 @@ final class LinksTest {
     var post = new Outputs(1);
     var large =
         new Links<>(
-            new Staging(new MemoryStore(), 1, 4, () -> memory), Spaces.PACKETS, 0, post, Codec.BYTES);
+            new Staging(new MemoryStore(), 1, 4, () -> memory),
+            Spaces.PACKETS,
+            0,
+            post,
+            Codec.BYTES);
     for (int call = 0; call < peers * 10; call++) {
       large.send(2 + call % peers, new byte[250_000]);
     }
