@@ -111,18 +111,12 @@ final class LostOrders {
     for (Repair repair : repairStore.open()) {
       if (repair.id <= footing.obeyed().mark()) {
         repair.mayHaveRunBefore = true;
+        if (!theirs.openRepairs().contains(repair.id)) {
+          noted.add(repair.id); // It has ended there, or another with its number has.
+        }
         repairStore.save(repair);
       }
-      if (repair.id > footing.obeyed().mark() || theirs.openRepairs().contains(repair.id)) {
-        continue;
-      }
-      if (repair.id <= common.lastRepair()) {
-        noteEnd(repair, common);
-      } else if (repair.phase() == Phase.PLAN) {
-        noted.add(repair.id); // It has ended there, or another with its number has.
-      }
     }
-    discards.forEach(discard -> endIfOnlyDiscardedHere(discard.repair(), common));
     for (Repair repair : repairStore.open()) {
       if (repair.attempt == null || !theirs.hasBegun(repair.epoch())) {
         continue;
@@ -147,37 +141,6 @@ final class LostOrders {
 
     recordUpTo(footing.obeyed().mark());
     return published;
-  }
-
-  /**
-   * One that is open here is closed there. So it has ended, unless the log says that it was
-   * discarded.
-   */
-  private void noteEnd(Repair repair, LeaderTerms.Issued common) {
-    if (repair.endedBefore
-        || report.withheld().contains(repair.id)
-        || discards.stream().anyMatch(it -> isOf(repair, it))) {
-      return;
-    }
-    boolean shared = repair.attempt != null && repair.epoch() <= common.lastEpoch();
-    countAsEnded(repair);
-    if (!repair.phase().mayHavePublished() && repair.attempt != null && !shared) {
-      repairStore
-          .attempts()
-          .redraft(repair); // Partitions may have been briefed with what it no longer does.
-    }
-  }
-
-  private void endIfOnlyDiscardedHere(long id, LeaderTerms.Issued common) {
-    Directive.Standing theirs = footing.standing();
-    if (id <= Math.min(common.lastRepair(), footing.obeyed().mark())
-        && !theirs.openRepairs().contains(id)
-        && !log.hadDiscarded(id, theirs.blockVersion())) {
-      Repair repair = repairStore.findOrThrow(id);
-      if (repair.phase() == Phase.DISCARDED && repair.kind == Repair.Kind.ORDERED) {
-        countAsEnded(repair);
-      }
-    }
   }
 
   /** The revocation log has what it did. One that is approved here is published again. */

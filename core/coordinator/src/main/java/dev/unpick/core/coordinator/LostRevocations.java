@@ -13,7 +13,6 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -84,7 +83,6 @@ final class LostRevocations {
   /** A partition's log, read from its start. */
   final class Reading {
     private final List<Step> steps = new ArrayList<>();
-    private final Map<Long, Long> discardedAt = new HashMap<>();
     private Revocations theirs = Revocations.NONE;
     private long version;
 
@@ -101,17 +99,6 @@ final class LostRevocations {
       }
       theirs = (change.whole() ? Revocations.NONE : theirs).with(change.states());
       version = change.version();
-      change
-          .discards()
-          .forEach(it -> discardedAt.putIfAbsent(it.repair(), change.whole() ? 0 : version));
-    }
-
-    /**
-     * Whether it may have had a repair as discarded by a version. Later changes may be of any
-     * history.
-     */
-    boolean hadDiscarded(long repair, long byVersion) {
-      return discardedAt.getOrDefault(repair, Long.MAX_VALUE) <= byVersion;
     }
 
     /** Those that are new here, each with whether it is of this side. */
