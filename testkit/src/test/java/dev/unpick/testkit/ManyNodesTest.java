@@ -176,7 +176,7 @@ final class ManyNodesTest {
     assertThat(repair.messages()).isLessThan(20L * nodes + 20L * shop.damaged.size());
     assertThat(repair.reportsAndDirectives).isLessThan(9L * partitions);
     assertThat(repair.bytes).isLessThan(2500L * partitions);
-    assertThat(repair.pagesBytes).isLessThan(1000L * partitions);
+    assertThat(repair.pagesBytes).isLessThan(200L * partitions);
     assertThat(repair.keepers).hasSize(3);
     assertThat(repair.mostEntries).isOne();
     assertThat(repair.bystandersBytes).isLessThan(500L * partitions);

@@ -199,6 +199,9 @@ public final class Coordinator implements Machine {
     }
     copying =
         leads ? new Copying(staging, post, reports, reportValidator.beginTenure(), now) : null;
+    if (copying != null) {
+      erasures.endings.placePagesWith(copying::nextPlace);
+    }
     takeOver(Rebuild.in(staging), now);
     schedule();
   }

@@ -114,6 +114,11 @@ final class Copying {
     hear(envelope.from(), node, now);
   }
 
+  /** See {@link UncopiedPages#nextPlace}. */
+  long nextPlace() {
+    return pages.nextPlace();
+  }
+
   void committed(long batch) {
     pages.committed(batch);
   }

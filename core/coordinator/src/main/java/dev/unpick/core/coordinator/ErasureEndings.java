@@ -13,6 +13,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,11 @@ final class ErasureEndings {
 
   private final Register<Long> purges;
 
+  /** The pages before this place may have the keys that the last purge was for. */
+  private final Register<Long> purgedPages;
+
+  private LongSupplier nextPlace = () -> 0;
+
   /** This leader's last. */
   private @Nullable Witness word;
 
@@ -41,6 +47,16 @@ final class ErasureEndings {
             stamp -> Keys.of(stamp.longValue()),
             Codec.json(Ending.class));
     purges = staging.register(Spaces.META, Tables.Meta.PURGES, Codec.NUMBER, 0L);
+    purgedPages = staging.register(Spaces.CONTROL, Tables.Control.PURGED_PAGES, Codec.NUMBER, 0L);
+  }
+
+  /** See {@link UncopiedPages#nextPlace}. */
+  void placePagesWith(LongSupplier next) {
+    nextPlace = next;
+  }
+
+  long purgedPages() {
+    return purgedPages.get();
   }
 
   @Nullable Ending of(Order order) {
@@ -99,6 +115,7 @@ final class ErasureEndings {
     }
     if (isPurgeDue && Math.abs(now - Purges.roundOf(purges.get()) * HOUR_MICROS) >= DAY_MICROS) {
       purges.set(Purges.next(purges.get(), now));
+      purgedPages.set(nextPlace.getAsLong());
     }
   }
 

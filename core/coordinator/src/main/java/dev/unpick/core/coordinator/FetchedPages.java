@@ -1,11 +1,11 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.books.BookMessage;
+import static java.util.Objects.requireNonNull;
+
 import dev.unpick.core.books.Sheet;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.core.state.ValueFormat;
-import dev.unpick.model.codec.BatchCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Stores the sheets that partitions have given back, and applies those that follow the books. */
 final class FetchedPages {
   private static final int MOST_PAGES_PER_BATCH = 1024;
+  private static final long BYTES_PER_BATCH = 4 << 20;
 
   /** More histories than this never part at one sheet. */
   private static final int MOST_BRANCHES = 64;
@@ -31,18 +32,23 @@ final class FetchedPages {
     }
   }
 
-  private record Target(int space, ByteBuffer key) {}
-
-  private record Page(Batch changes, LastSheet end, int bytes) {}
+  private record Found(Page page, LastSheet end) {}
 
   private final Staging staging;
   private final StateTable<Key, Sheet> sheets;
+  private final long leastLineage;
+
+  /** Those of the open batch. */
+  private final Map<Page.Target, byte @Nullable []> puts = new LinkedHashMap<>();
+
+  private long bytes;
   private LastSheet last;
 
   /** The batch of the last page, or else the last of the coordinator that was resumed. */
   private long leadersBatch;
 
-  FetchedPages(Staging staging) {
+  FetchedPages(Staging staging, long leastLineage) {
+    this.leastLineage = leastLineage;
     this.staging = staging;
     sheets = staging.table(Spaces.FETCHED_PAGES, Tables.Fetched.SHEETS, Key::bytes, Sheet.CODEC);
     last = LastSheet.in(staging.store());
@@ -61,50 +67,58 @@ final class FetchedPages {
     sheets.put(new Key(sheet.previous(), sheet.id()), sheet);
   }
 
-  /** Puts the next pages into the open batch, which must have none. Returns false at the end. */
+  /** Puts the next pages into the open batch, once all before are committed. False at the end. */
   boolean applySome() {
-    var puts = new LinkedHashMap<Target, Batch.Put>();
-    long bytes = 0;
     int count = 0;
+    bytes = 0;
     // A batch clears after it puts, so a page that clears is the last of its batch.
     for (boolean hasCleared = false;
-        !hasCleared && count < MOST_PAGES_PER_BATCH && bytes < BookMessage.ENOUGH_BYTES;
+        !hasCleared && count < MOST_PAGES_PER_BATCH && bytes < BYTES_PER_BATCH;
         count++) {
-      Page page = next();
-      if (page == null) {
+      Found next = next();
+      if (next == null) {
         break;
       }
-      page.changes.puts().forEach(put -> note(put, puts));
-      page.changes.clears().forEach(staging::clear);
-      hasCleared = !page.changes.clears().isEmpty();
-      bytes += page.bytes;
-      last = page.end;
-      leadersBatch = page.changes.id();
+      next.page.changes().forEach(this::apply);
+      next.page.clears().forEach(staging::clear);
+      hasCleared = !next.page.clears().isEmpty();
+      last = next.end;
+      leadersBatch = next.page.batch();
     }
     if (count > 0) {
-      note(last.asPut(), puts);
-      puts.values().forEach(put -> staging.put(put.space(), put.key(), put.value()));
+      Batch.Put end = last.asPut();
+      staging.put(end.space(), end.key(), end.value());
+      puts.forEach((target, value) -> staging.put(target.space(), target.key().array(), value));
+      puts.clear();
     }
     return count > 0;
   }
 
-  /** A webhook that was added or removed in the lost time is not the one that this store has. */
-  private static void note(Batch.Put put, Map<Target, Batch.Put> puts) {
-    puts.put(new Target(put.space(), ByteBuffer.wrap(put.key())), put);
-    if (put.space() == Spaces.WEBHOOKS && put.key()[0] == Tables.Webhooks.ADDITIONS) {
-      byte[] key = Staging.tagged(Tables.Webhooks.BY_NAME, Staging.untagged(put.key()));
-      note(new Batch.Put(Spaces.WEBHOOKS, key, null), puts);
+  private void apply(Page.Change change) {
+    Page.Target target = change.target();
+    byte[] key = target.key().array();
+    byte[] value = change.bytes();
+    if (change.isDelta()) {
+      byte[] before =
+          puts.containsKey(target) ? puts.get(target) : staging.store().get(target.space(), key);
+      value = Delta.apply(requireNonNull(before), requireNonNull(value));
+    }
+    puts.put(target, value);
+    bytes += key.length + (value == null ? 0 : value.length);
+    // A webhook that was added or removed in the lost time is not the one that this store has.
+    if (target.space() == Spaces.WEBHOOKS && key[0] == Tables.Webhooks.ADDITIONS) {
+      byte[] subscription = Staging.tagged(Tables.Webhooks.BY_NAME, Staging.untagged(key));
+      puts.put(new Page.Target(Spaces.WEBHOOKS, subscription), null);
     }
   }
 
   /** Null unless all its sheets are here. */
-  private @Nullable Page next() {
+  private @Nullable Found next() {
     var whole = new ByteArrayOutputStream();
     for (Sheet sheet = after(last); sheet != null; sheet = after(LastSheet.of(sheet))) {
       whole.writeBytes(sheet.bytes());
       if (sheet.endsPage()) {
-        Batch changes = BatchCodec.BATCH.decode(whole.toByteArray());
-        return new Page(changes, LastSheet.of(sheet), whole.size());
+        return new Found(Page.CODEC.decode(whole.toByteArray()), LastSheet.of(sheet));
       }
     }
     return null;
@@ -117,6 +131,7 @@ final class FetchedPages {
     Arrays.fill(to, from.length, to.length, (byte) -1);
     return sheets.scan(from, to, MOST_BRANCHES).stream()
         .map(StateTable.Found::value)
+        .filter(it -> it.lineage() >= leastLineage) // A restore may have come since the fetch.
         .max(Comparator.comparingLong(Sheet::lineage).thenComparingLong(Sheet::place))
         .orElse(null);
   }

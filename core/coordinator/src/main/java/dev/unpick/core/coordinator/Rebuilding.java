@@ -97,7 +97,8 @@ final class Rebuilding implements Machine {
     staging = new Staging(store, term, settings.cacheEntries());
     stored = Rebuild.in(staging);
     state = stored.get();
-    pages = new FetchedPages(staging);
+    leastLineage = new LastRestore(books()).lineage();
+    pages = new FetchedPages(staging, leastLineage);
     fetched =
         staging.table(
             Spaces.FETCHED_PAGES,
@@ -108,7 +109,6 @@ final class Rebuilding implements Machine {
         new TopologyStore(staging, Safeguards.of(settings.approvals(), settings.retention()));
     readSets = new ReadSets(staging);
     revocations = new RevocationLog(books()).current();
-    leastLineage = new LastRestore(books()).lineage();
   }
 
   /** To read what is committed. */

@@ -122,7 +122,8 @@ final class ReportValidator {
         erasures.nextFor(partition),
         erasures.takenBy(partition),
         erasures.lastStamp(),
-        erasures.purges());
+        erasures.purges(),
+        erasures.endings.purgedPages());
   }
 
   HistoryCheck check() {

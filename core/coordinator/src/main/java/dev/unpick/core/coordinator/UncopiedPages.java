@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.unpick.core.books.BookMessage;
 import dev.unpick.core.books.Sheet;
 import dev.unpick.model.Hashes;
-import dev.unpick.model.codec.BatchCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
@@ -40,6 +39,7 @@ final class UncopiedPages {
 
   private final Store store;
   private final long tenure;
+  private final Page.Writer writer = new Page.Writer();
 
   /** By place. */
   private final NavigableMap<Long, Entry> entries = new TreeMap<>();
@@ -72,19 +72,12 @@ final class UncopiedPages {
    * @param isNamed whether a stamp may name the batch, so that even an empty page is needed
    */
   Batch add(Batch batch, boolean isNamed, long lineage, long now) {
-    var page =
-        new Batch(
-            batch.id(),
-            0,
-            batch.puts().stream().filter(it -> Books.include(it.space(), it.key())).toList(),
-            batch.clears().stream().filter(it -> Books.include(it.space(), new byte[0])).toList(),
-            List.of(),
-            0);
+    Page page = writer.pageOf(batch);
     var puts = new ArrayList<>(batch.puts());
     copied.forEach(place -> puts.add(new Batch.Put(Spaces.UNCOPIED_PAGES, Keys.of(place), null)));
     copied.clear();
-    if (isNamed || !page.puts().isEmpty() || !page.clears().isEmpty()) {
-      byte[] whole = BatchCodec.BATCH.encode(page);
+    if (isNamed || !page.isEmpty()) {
+      byte[] whole = Page.CODEC.encode(page);
       for (int from = 0; from < whole.length; from += Sheet.MOST_BYTES) {
         int to = Math.min(whole.length, from + Sheet.MOST_BYTES);
         long place = Math.max(last.place() + 1, now);
@@ -114,6 +107,11 @@ final class UncopiedPages {
   /** The place of the last sheet that needs copies, or had needed them. */
   long end() {
     return entries.isEmpty() ? copiedThrough : entries.lastKey();
+  }
+
+  /** Every later sheet has this place, or a later one. */
+  long nextPlace() {
+    return last.place() + 1;
   }
 
   long copiedThrough() {

@@ -239,6 +239,7 @@ final class CoordinatorClient {
         });
     gossip.advertise();
     parts.clock().advance(revocations.lastClock());
+    pages.purgeBefore(mandate.purgedPages());
     if (parts.erased().lacksSome(mandate, parts.loss().foundAt())
         || revocations.version() < standing.blockVersion()
         || !mandate.follows(stamp.get())) {

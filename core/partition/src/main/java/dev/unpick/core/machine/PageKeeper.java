@@ -35,6 +35,8 @@ final class PageKeeper {
   private long fence;
   private long fencedAt;
 
+  private long purgedBefore;
+
   PageKeeper(Parts parts) {
     this.parts = parts;
     sheets = parts.staging().table(Spaces.KEPT_PAGES, Key::bytes, Sheet.CODEC);
@@ -64,7 +66,7 @@ final class PageKeeper {
   private void keep(BookMessage.Keep keep) {
     for (Sheet sheet : keep.sheets()) {
       var key = new Key(sheet.place(), sheet.id());
-      if (sheets.read(key) == null) {
+      if (sheet.place() >= purgedBefore && sheets.read(key) == null) {
         sheets.put(key, sheet);
       }
     }
@@ -93,6 +95,14 @@ final class PageKeeper {
     var others = parts.bars().orders().stream().filter(it -> it.lineage() != ask.lineage());
     var answer = new BookMessage.Found(ask.lineage(), ask.from(), found, next, others.toList());
     parts.post().send(Catalog.COORDINATOR, new Frame.Books(answer));
+  }
+
+  /** The sheets before a place may have erased keys, so a late repeat of one is not kept either. */
+  void purgeBefore(long place) {
+    if (place > purgedBefore) {
+      purgedBefore = place;
+      dropBefore(place);
+    }
   }
 
   /** Deletes the sheets before a place. */

@@ -66,6 +66,7 @@ public final class Lineage {
    * @param erasureAfter the last that it had taken. It may have lost that since
    * @param lastErasure the latest stamp in the cluster. Every partition keeps it, as a witness
    * @param purges see {@link Purges}
+   * @param purgedPages the copies of pages before this place must go in the same purge
    */
   public record Mandate(
       Stamp stamp,
@@ -76,7 +77,8 @@ public final class Lineage {
       ErasureCommand.@Nullable Part erasure,
       long erasureAfter,
       long lastErasure,
-      long purges) {
+      long purges,
+      long purgedPages) {
     private static final Codec<ErasureCommand.Part> PART = Codec.json(ErasureCommand.Part.class);
 
     public static final Codec<Mandate> CODEC =
@@ -87,7 +89,7 @@ public final class Lineage {
               out.number(it.lossFoundAt).flag(it.lossIsOpen);
               out.optional(it.restore, Restore.CODEC.writer());
               out.optional(it.erasure, PART.writer()).number(it.erasureAfter);
-              out.number(it.lastErasure).number(it.purges);
+              out.number(it.lastErasure).number(it.purges).number(it.purgedPages);
             },
             in ->
                 new Mandate(
@@ -97,6 +99,7 @@ public final class Lineage {
                     in.flag(),
                     in.optional(Restore.CODEC.reader()),
                     in.optional(PART.reader()),
+                    in.number(),
                     in.number(),
                     in.number(),
                     in.number()));
