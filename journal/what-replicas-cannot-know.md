@@ -26,6 +26,10 @@ Two such histories cannot be merged: each may have sold the last item, or issued
 
 A lease from a third party would stop a and b, but makes every write depend on that party. What can be done is to use any witness that does answer, and to stop as soon as the sides meet: see [forked histories](forked-histories.md).
 
+Two more witnesses were weighed, and not built: a node with no replica that has heard of the resume, and the backup, in which an uploader could see the later lineage. Neither helps in history 2, where a and b reach nobody.
+Machines that were really off have rebooted, and then wait for c anyway. A resume is refused while they still upload. So these would help only nodes that stayed on, were cut off from the backup, and then reach it or a bystander but still not c.
+Even those would have served until then, so the fork and its choice remain. And a side that halts on such a word has no rival to show the operator, which would be a new state to get out of.
+
 ## K104: an image of a machine's memory
 
 1. b is paused, while c is down. a then dies, and b and c come back.

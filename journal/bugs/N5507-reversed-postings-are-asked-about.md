@@ -10,4 +10,11 @@
 
 **A fix** needs the sender's outbox to say which posting stands, and which action took its answer.
 
+**Argued, and not built: telling it in the ledger,** from the keys of the postings that share an effect's token. It would trade a needless question for a missed one:
+
+- A reversal may have another partition key, and a posting that a repair has handed to another effect is reversed under that one's token.
+- An adjustment looks like a reversal, but its answer is taken.
+- A reversal that is reported as `failed` brings the first answer back, with nothing new in the ledger.
+- Which postings follow one depends on when it is replayed, so the oracle could no longer tell a right question from a needless one.
+
 **Test.** `PostingAnswerTest.aPostingThatWasReversedIsNotAskedAbout_norIsItsReversal` is expected to fail.
