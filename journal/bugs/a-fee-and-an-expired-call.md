@@ -55,4 +55,4 @@ A lost call then never ran, and a call whose caller was lost was never undone. W
 | Only hold expiry back | The horizon may have moved before the loss, and a partition that went back hears of that later |
 | Let the callee put off its own expiry | The caller has dropped the call by then, or will at any moment |
 
-**What no design recovers.** A call whose caller had expired before the callee lost it is in no store. That takes a survivor, or a call, that is older than retention. `history-lost` gives the time.
+**What no design recovers.** A call whose caller had expired before the callee lost it is in no store. That takes a survivor, or a call, that is older than retention. For such a call we were wrong: [its caller can be kept](K404-a-late-call-and-an-expired-caller.md).

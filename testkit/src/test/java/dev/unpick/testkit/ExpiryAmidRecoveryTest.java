@@ -1,5 +1,12 @@
 package dev.unpick.testkit;
 
+import dev.unpick.model.view.Page;
+
+
+import dev.unpick.core.inspect.Viewer;
+
+import dev.unpick.core.coordinator.CoordinatorArchive;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.link.Envelope;
@@ -105,6 +112,58 @@ final class ExpiryAmidRecoveryTest {
     outlastRetention(hold(shop.till.number(), shop.ledger.number()));
 
     assertBothHold("a");
+  }
+
+  /** K404. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatHadWaitedForAllOfTheRetention(boolean secondLeader) {
+    shop.sell("clerk", "a");
+    Network.Hold apart = hold(shop.till.number(), shop.ledger.number());
+    unpick.settleAfterEachWrite(false);
+    shop.sell("clerk", "b");
+    long calledAt = timeline.now();
+    passRetention();
+    shop.setSpecial("clerk", "s");
+    timeline.runFor(Duration.ofSeconds(5));
+    Group.Point point = shop.ledger.point();
+    apart.drop();
+    timeline.runFor(Duration.ofSeconds(5));
+    if (secondLeader) {
+      shop.till.restart();
+    }
+    timeline.jump(Duration.ofHours(3));
+    timeline.runFor(Duration.ofSeconds(5));
+    assertThat(shop.posted()).isEqualTo("ab");
+
+    shop.ledger.resumeFrom(point);
+    shop.ledger.start();
+
+    assertBothHold("ab");
+    timeline.jump(Duration.ofDays(2));
+    timeline.runFor(Duration.ofSeconds(5));
+    assertThat(new CoordinatorArchive(unpick.cluster().coordinator().store()).horizon())
+        .isGreaterThan(calledAt);
+  }
+
+  @Test
+  void aSurvivorThatIsOlderThanTheRetentionSaysWhichCallsItCannotFetch() {
+    shop.sell("clerk", "a");
+    Group.Point point = shop.ledger.point();
+    shop.sell("clerk", "b");
+    passRetention();
+    shop.setSpecial("clerk", "s");
+    timeline.runFor(Duration.ofSeconds(5));
+
+    shop.ledger.resumeFrom(point);
+    shop.ledger.start();
+    timeline.runFor(Duration.ofSeconds(5));
+
+    assertThat(shop.posted()).isEqualTo("a");
+    var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
+    String question = unpick.questions().getFirst().id();
+    assertThat(Page.all(it -> inspector.questionItems(question, it)).toString())
+        .contains("does not run a lost call again that was made before");
   }
 
   private void outlastRetention(Network.Hold apart) {

@@ -69,7 +69,7 @@ final class Expiry {
       Report report = reports.of(partition);
       if (report != null && report.pinClock() == ofPartitions) {
         return reports.catalog().groupName(partition)
-            + ", which has an open decision or outside effect from then, or is down";
+            + ", which has an open decision, outside effect or late call from then, or is down";
       }
     }
     return "partitions that have yet to report";

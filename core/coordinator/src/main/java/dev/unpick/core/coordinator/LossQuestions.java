@@ -1,5 +1,7 @@
 package dev.unpick.core.coordinator;
 
+import java.util.concurrent.TimeUnit;
+
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.model.Catalog;
@@ -12,6 +14,9 @@ record LossQuestions(RepairStore repairStore, Catalog catalog) {
   static Question.Key of(long repair) {
     return new Question.Key(repair, Question.Kind.HISTORY_LOST, "");
   }
+
+  /** After its call has arrived, a caller is kept for at least so long. */
+  private static final long CALLERS_KEPT_MICROS = TimeUnit.HOURS.toMicros(23);
 
   /**
    * @param left the partition may lack any part of the epochs that are not done there
@@ -29,6 +34,12 @@ record LossQuestions(RepairStore repairStore, Catalog catalog) {
     if (lost.predatesCopies()) {
       list.accept(" went back to before release 0.4.0, whose postings are not sent to it again");
     }
+    long horizon = repairStore.coordinatorState().horizon;
+    if (horizon > left.horizon() && lost.untilClock() - lost.afterClock() > CALLERS_KEPT_MICROS) {
+      list.accept(
+          " does not run a lost call again that was made before %s, since that history has expired"
+              .formatted(HistoryLost.time(horizon)));
+    }
     repairStore.moves().list(redo.id, redo.id, partition);
     for (long id : Objects.requireNonNull(redo.redo).repairs()) {
       Repair repair = repairStore.findOrThrow(id);
@@ -36,7 +47,6 @@ record LossQuestions(RepairStore repairStore, Catalog catalog) {
         continue;
       }
       repairStore.moves().list(redo.id, id, partition);
-      long horizon = repairStore.coordinatorState().horizon;
       if (horizon > left.horizon()) {
         list.accept(
             " has lost repair %d. It is not done again before %s, since that history has expired"

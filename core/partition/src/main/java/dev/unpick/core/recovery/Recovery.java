@@ -1,5 +1,7 @@
 package dev.unpick.core.recovery;
 
+import dev.unpick.core.control.Directive;
+
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Lineage.Stamp;
@@ -58,6 +60,7 @@ public final class Recovery implements HistoryCheck.Listener {
   private final Alignment outbox;
   private final Relay relay;
   private final RedoWindow window;
+  private final LateCalls lateCalls;
   private final Register<Long> lineage;
 
   private long horizon;
@@ -126,6 +129,7 @@ public final class Recovery implements HistoryCheck.Listener {
             repairs::links,
             () -> Stream.concat(Stream.of(outboxLinks), reviewLinks.get().stream()).toList());
     window = new RedoWindow(parts.history().revisions(), parts.listings());
+    lateCalls = new LateCalls(staging, parts.calls());
     lineage = staging.register(Spaces.PACKETS, Tables.Packets.LINEAGE, Codec.NUMBER, 0L);
     if (tenures.followsUnstamped()) {
       for (int peer = 1; peer <= parts.catalog().partitionCount(); peer++) {
@@ -306,7 +310,8 @@ public final class Recovery implements HistoryCheck.Listener {
     if (idleLinkProbe.isAsking() || !calls.unconfirmed().isEmpty() || lostCalls.isUnderway()) {
       return Position.START;
     }
-    return window.pin(repairs.standing().lastDone(), now);
+    Directive.Standing standing = repairs.standing();
+    return Position.min(window.pin(standing.lastDone(), now), lateCalls.pin(standing.horizon(), now));
   }
 
   /** Tells this leader from all others. */
