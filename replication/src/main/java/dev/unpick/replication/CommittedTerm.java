@@ -27,12 +27,24 @@ public record CommittedTerm(Position start, long token, long priorTerm) {
     return new CommittedTerm(new Position(entry.term(), -entry.index()), digest, 0);
   }
 
+  /** The same for an entry with no data since the snapshot, whose digest is made negative. */
+  public static CommittedTerm idleSample(Position entry, long stateDigest) {
+    return sample(entry, stateDigest | Long.MIN_VALUE);
+  }
+
+  /** Of a sample. */
+  boolean hasData() {
+    return token > 0;
+  }
+
   boolean isSample() {
     return start.index() < 0;
   }
 
   boolean hasOtherData(CommittedTerm sample) {
-    return start.equals(sample.start) && token != 0 && sample.token != 0 && token != sample.token;
+    return start.equals(sample.start)
+        && token != sample.token
+        && Long.signum(token) * Long.signum(sample.token) > 0;
   }
 
   public boolean isRecorded() {

@@ -49,7 +49,7 @@ public record LogHistory(long lineage, Position last, List<CommittedTerm> reigns
       if (samples.stream().anyMatch(it -> it.start().equals(other.start()))) {
         return true;
       }
-      if (other.token() != 0) {
+      if (other.hasData()) {
         return false;
       }
     }

@@ -25,6 +25,14 @@ public interface LogListener {
    */
   boolean hasInitialState();
 
+  /**
+   * A digest of the loaded snapshot, which is the same wherever the same entries were applied. It
+   * is asked for once, of a folder from before release 0.4.0.
+   */
+  default long stateDigest() {
+    return 0;
+  }
+
   /** The last term that went into the initial state. The log's own terms come after it. */
   default long initialTerm() {
     return 0;

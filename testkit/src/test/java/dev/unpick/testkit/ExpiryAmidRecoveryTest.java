@@ -1,17 +1,13 @@
 package dev.unpick.testkit;
 
-import dev.unpick.model.view.Page;
-
-
-import dev.unpick.core.inspect.Viewer;
-
-import dev.unpick.core.coordinator.CoordinatorArchive;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.coordinator.CoordinatorArchive;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.view.Page;
 import java.time.Duration;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,9 @@ package dev.unpick.node.replica;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Quota;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.PeerSnapshot;
@@ -31,6 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
+  private static final int DIGESTED_VALUES = 256;
 
   private final Path folder;
   private final NodeMemory memory;
@@ -128,6 +132,18 @@ final class ReplicaStore implements AutoCloseable {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  /** Of the last batch, and the first values where a partition or the coordinator has its clock. */
+  long digest() {
+    DiskStore open = Objects.requireNonNull(store);
+    long digest = open.lastBatch();
+    for (int space : List.of(Spaces.META, Spaces.CONTROL, Spaces.ROWS)) {
+      for (var entry : open.scan(space, new byte[0], null, Quota.page(DIGESTED_VALUES))) {
+        digest = Hashes.of(digest, entry.value(), entry.value().length);
+      }
+    }
+    return digest;
   }
 
   /** Any thread may verify. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -30,8 +31,14 @@ final class GroupIdentity {
   private final TreeMap<Long, CommittedTerm> byIndex = new TreeMap<>();
   private volatile List<CommittedTerm> all = List.of();
 
-  /** The last argument is the end of the log, which may have been rolled back without the rest. */
-  GroupIdentity(Host host, ReplicaDisk disk, WriteQueue writes, Position snapshot, Position last)
+  /** The end of the log may have been rolled back without the rest. */
+  GroupIdentity(
+      Host host,
+      ReplicaDisk disk,
+      WriteQueue writes,
+      Position snapshot,
+      Position last,
+      LongSupplier stateDigest)
       throws IOException {
     this.host = host;
     this.writes = writes;
@@ -39,28 +46,37 @@ final class GroupIdentity {
     add(stored, last);
     if (stored.isEmpty() && last.index() > 0 && disk.mayPredateReigns()) {
       add(List.of(CommittedTerm.unrecordedThrough(last.term())), last);
-      add(samplesOf(disk, snapshot, last), last);
+      add(samplesOf(disk, snapshot, last, stateDigest), last);
     }
     if (byIndex.size() != stored.size()) {
       writes.saveReigns(all());
     }
   }
 
-  private static List<CommittedTerm> samplesOf(ReplicaDisk disk, Position snapshot, Position last)
+  private static List<CommittedTerm> samplesOf(
+      ReplicaDisk disk, Position snapshot, Position last, LongSupplier stateDigest)
       throws IOException {
     var samples = new ArrayList<CommittedTerm>();
     long first = Math.max(1, last.index() - SAMPLES + 1);
-    if (snapshot.index() >= first) {
-      samples.add(CommittedTerm.sample(snapshot, 0));
+    // Until an entry has data, the state is the snapshot's.
+    boolean isIdle = snapshot.index() >= first;
+    long state = isIdle ? stateDigest.getAsLong() : 0;
+    if (isIdle) {
+      samples.add(CommittedTerm.idleSample(snapshot, state));
     }
     for (long index = Math.max(first, disk.firstIndex()); index <= last.index(); index++) {
       LogRecord entry = disk.read(index);
-      var digest = new CRC32C();
       if (entry instanceof LogRecord.Data data) {
+        var digest = new CRC32C();
         digest.update(data.bytes().duplicate());
-      }
-      if (entry != null) {
         samples.add(CommittedTerm.sample(new Position(entry.term(), index), digest.getValue()));
+        isIdle &= index <= snapshot.index();
+      } else if (entry != null) {
+        var position = new Position(entry.term(), index);
+        samples.add(
+            isIdle && index >= snapshot.index()
+                ? CommittedTerm.idleSample(position, state)
+                : CommittedTerm.sample(position, 0));
       }
     }
     return samples;

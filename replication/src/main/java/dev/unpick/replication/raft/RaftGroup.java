@@ -94,7 +94,9 @@ final class RaftGroup implements ReplicatedLog {
             seal == null ? first : seal.members());
     consensus = new Consensus(name, host.self(), first, host.logWindow(), writes, this::committed);
     var serials = new MarkSerials(host, disk, writes);
-    pedigree = new GroupIdentity(host, disk, writes, found.snapshots().covered(), found.last());
+    pedigree =
+        new GroupIdentity(
+            host, disk, writes, found.snapshots().covered(), found.last(), listener::stateDigest);
     elections = new Elections(host, lock, consensus, writes, gate, serials, applier);
     handover = new Handover(host.self(), lock, consensus, elections);
     membership = new Membership(host.self(), lock, consensus, handover);

@@ -262,6 +262,11 @@ final class SimulatedCluster implements AutoCloseable {
     }
 
     @Override
+    public long stateDigest() {
+      return state.hashCode();
+    }
+
+    @Override
     public boolean hasInitialState() {
       return false;
     }

@@ -4,6 +4,8 @@ import static dev.unpick.testsupport.KnownBug.stillBreaks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.Position;
+import dev.unpick.replication.disk.ReplicaDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +14,7 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The known issues of groups whose replicas cannot see that they have been left behind. */
 class UnseenRollbacksTest extends SimulatedGroup {
@@ -155,6 +158,43 @@ class UnseenRollbacksTest extends SimulatedGroup {
     assertThat(cluster.fork().needsChoiceFor("c")).isTrue();
     assertThat(cluster.fork().isContested()).isFalse();
     write(1);
+  }
+
+  /** K103. Their logs have nothing after their snapshots. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIfBothAreIdleAndEndAtTheSamePosition(boolean isOther) throws IOException {
+    found(1);
+    write(3);
+    snapshotAll();
+    Position end = status("c").last();
+    Path earlier = backUp("abc");
+    restore(root.resolve("nothing"), "abc");
+    cluster.goBackTo(0);
+    start("abc", "abc");
+    write(4);
+    snapshotAll();
+    assertThat(status("a").last()).isEqualTo(end);
+    names("abc").forEach(cluster::kill);
+    if (isOther) {
+      putBackUnseen(earlier, "c");
+    }
+    predateReigns("abc");
+    for (String name : names("abc")) {
+      FileUtils.deleteDirectory(cluster.folder(name).resolve("log").toFile());
+      ReplicaDisk.forgoSharedEntries(cluster.folder(name));
+    }
+    cluster.forked = true;
+
+    start("abc", "abc");
+    network.runFor(5000);
+
+    assertThat(cluster.fork().divides("a", "c")).isEqualTo(isOther);
+  }
+
+  private void snapshotAll() {
+    network.runFor(1000);
+    cluster.tell(names("abc"), RaftGroup::snapshot);
   }
 
   @Test

@@ -1,12 +1,11 @@
 package dev.unpick.core.coordinator;
 
-import java.util.concurrent.TimeUnit;
-
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Question;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Puts what a resume or a restore has lost to a person, as one question of the redo. */

@@ -1,7 +1,6 @@
 package dev.unpick.core.recovery;
 
 import dev.unpick.core.control.Directive;
-
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Lineage.Stamp;
@@ -311,7 +310,8 @@ public final class Recovery implements HistoryCheck.Listener {
       return Position.START;
     }
     Directive.Standing standing = repairs.standing();
-    return Position.min(window.pin(standing.lastDone(), now), lateCalls.pin(standing.horizon(), now));
+    return Position.min(
+        window.pin(standing.lastDone(), now), lateCalls.pin(standing.horizon(), now));
   }
 
   /** Tells this leader from all others. */
