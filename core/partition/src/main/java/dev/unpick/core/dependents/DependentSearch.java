@@ -40,6 +40,7 @@ public final class DependentSearch {
 
   private static final int BYTES_PER_MARK = 256;
   private static final int LEAST_MARKS = 50_000;
+  private static final int KEPT_ACTIONS_PART = 8;
 
   /** Where a search starts. */
   public interface Sources {
@@ -83,7 +84,7 @@ public final class DependentSearch {
       BiConsumer<Revised, Source> visitor) {
     this.parts = parts;
     this.outbox = outbox;
-    this.actions = new WideActions(actions);
+    this.actions = new WideActions(actions, parts.workers().memory() / KEPT_ACTIONS_PART);
     isAttached = Attached.is(parts.service().service());
     this.throughClock = throughClock;
     this.sources = sources;
