@@ -18,9 +18,9 @@ Each row is one run of 93ae25d12, on virtual machines of 8 cores with TLS. 0.7.0
 |---|---|---|---|
 | The peak season through a rolling restart. A node began to restart every 10 s from the order on, and each took 15 to 57 s, so up to five were restarting at once | [Writes waited for up to 30 s](bugs/N6104-a-rolling-restart-overwhelms-the-last-node.md), twice. The longest refusal was 8.0 s | Yes. The repair took 102 s, and its last correction left after 245 s, while the last nodes still restarted. No write was unserved | Right, of 53 million actions |
 | The peak season at 200,000 writes a second | Nothing. Live p99 was 86 ms before the repair and 303 in it, and the longest refusal 1.4 s | The repair took 61 s, and its corrections 147 | Right, of 59 million actions |
-| 1,000 replicas a machine, with four times the peak season's closure on each | With no fault, [elections that did not end](bugs/N6103-elections-behind-a-backlog.md) on three of six machines. Groups had no leader for up to 27 s. Five minutes in, replicas failed for lack of open files, at 20,000 | No. We gave up after 12 minutes, with 99.9% drafted | None |
+| 1,000 replicas a machine, with four times the peak season's closure on each | With no fault, [elections that did not end](bugs/N6103-elections-behind-a-backlog.md) on three of six machines. Groups had no leader for up to 27 s. Five minutes in, replicas failed for [lack of open files](bugs/N6105-open-files-grow-with-the-data.md) | No. We gave up after 12 minutes, with 99.9% drafted | None |
 
-So the first two hold, and the third found two bugs. Both fixes were tried on three machines at a time, unchecked, since a storm needs a full machine of 8 cores and TLS.
+So the first two hold, and the third found two bugs. The fixes of the elections and the restarts were tried on three machines at a time, unchecked, since a storm needs a full machine of 8 cores and TLS.
 
 ### 800 replicas a machine, and one paused twice for 3 s
 

@@ -1,5 +1,6 @@
 package dev.unpick.storage;
 
+import dev.unpick.storage.file.OpenFiles;
 import dev.unpick.storage.history.History;
 import dev.unpick.storage.values.BlockCache;
 import dev.unpick.storage.values.Values;
@@ -14,18 +15,19 @@ public record StoreOptions(Values.Budget values, History.Budget history) {
 
   /** Shares out one total. A store takes it only as it fills. */
   public static StoreOptions ofMemory(long bytes) {
-    return ofMemory(bytes, null);
+    return ofMemory(bytes, null, 1);
   }
 
-  /** The same, with its eighth for blocks taken from a cache that it shares. */
-  public static StoreOptions ofMemory(long bytes, @Nullable BlockCache blocks) {
+  /** The same for one of several stores, which may take its eighth for blocks from their cache. */
+  public static StoreOptions ofMemory(long bytes, @Nullable BlockCache blocks, int stores) {
     if (bytes < MIN_BYTES || bytes > MAX_BYTES) {
       throw new IllegalArgumentException(
           "A store needs between 1 MiB and 8 GiB of memory, not " + bytes + " bytes");
     }
     long percent = bytes / 100;
     return new StoreOptions(
-        new Values.Budget(27 * percent, 3 * percent, 25 * percent, blocks),
+        new Values.Budget(
+            27 * percent, 3 * percent, 25 * percent, blocks, OpenFiles.tablesOfOneAmong(stores)),
         new History.Budget(18 * percent, 19 * percent, 8 * percent));
   }
 }

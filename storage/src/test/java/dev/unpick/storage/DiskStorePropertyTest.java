@@ -22,7 +22,11 @@ class DiskStorePropertyTest {
     var random = new SplittableRandom(~seed);
     var work = new RandomWork(seed);
     var reference = new MemoryStore();
-    var options = StoreOptions.ofMemory(1 << random.nextInt(20, 24), seed % 2 == 0 ? null : BLOCKS);
+    var options =
+        StoreOptions.ofMemory(
+            1 << random.nextInt(20, 24),
+            seed % 2 == 0 ? null : BLOCKS,
+            seed % 3 == 0 ? 1 : 100_000);
     Path folder = Files.createTempDirectory("store");
     DiskStore store = DiskStore.open(folder, options);
     try {

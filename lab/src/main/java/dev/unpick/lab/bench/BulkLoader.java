@@ -80,7 +80,8 @@ final class BulkLoader implements Rounds.Stage, AutoCloseable {
     Values.Budget values = even.values();
     long rocksBytes = Math.max(LEAST_ROCKS_BYTES, values.rocksBytes());
     return new StoreOptions(
-        new Values.Budget(values.cacheBytes(), values.filterBytes(), rocksBytes, null),
+        new Values.Budget(
+            values.cacheBytes(), values.filterBytes(), rocksBytes, null, values.openTables()),
         even.history());
   }
 

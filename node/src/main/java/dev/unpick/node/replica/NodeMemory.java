@@ -16,20 +16,25 @@ import org.jspecify.annotations.Nullable;
  * @param leaders lent by the repair jobs that a leader starts
  */
 record NodeMemory(
-    LongSupplier share, @Nullable BlockCache blocks, MemoryPool stores, MemoryPool leaders) {
+    LongSupplier share,
+    IntSupplier replicas,
+    @Nullable BlockCache blocks,
+    MemoryPool stores,
+    MemoryPool leaders) {
   static final Duration ROUND = Duration.ofMillis(250);
 
   private static final int REMEMBERED_ROUNDS = 16;
   private static final long LEAST_LOAN_BYTES = 2 << 20;
 
   static NodeMemory of(GroupsConfig config, IntSupplier replicas) {
-    boolean pools =
-        GroupsConfig.expectedReplicas(config.links(), config.placement()) > MemoryPool.FEW;
+    int expected = GroupsConfig.expectedReplicas(config.links(), config.placement());
+    boolean pools = expected > MemoryPool.FEW;
     long heap = pools ? Runtime.getRuntime().maxMemory() : 0;
     return new NodeMemory(
         () ->
             Math.min(
                 config.storeMemoryBytes(), GroupsConfig.storeBytesFor(replicas.getAsInt(), pools)),
+        () -> Math.max(expected, replicas.getAsInt()),
         pools ? new BlockCache(HeapShare.BLOCK_CACHE.of(heap)) : null,
         new MemoryPool(
             HeapShare.STORE_LOANS.of(heap),
@@ -44,7 +49,9 @@ record NodeMemory(
 
   StoreOptions storeOptions(long lentBytes) {
     return StoreOptions.ofMemory(
-        Math.min(ownBytes() + lentBytes, GroupsConfig.MAX_STORE_BYTES), blocks);
+        Math.min(ownBytes() + lentBytes, GroupsConfig.MAX_STORE_BYTES),
+        blocks,
+        replicas.getAsInt());
   }
 
   void rebalance() {

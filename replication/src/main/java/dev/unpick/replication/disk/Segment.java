@@ -13,6 +13,7 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,9 +51,10 @@ final class Segment implements Closeable {
 
   private final Path path;
   private final long firstIndex;
-  private final FileChannel writer;
+  private @Nullable FileChannel writer;
   // An interrupt of any thread that reads would close a channel for good.
-  private final RandomAccessFile reader;
+  private @Nullable RandomAccessFile reader;
+  private boolean closed;
   private long fileBytes;
   private long[] offsets = new long[256];
   private int count;
@@ -61,9 +63,8 @@ final class Segment implements Closeable {
   Segment(Path path, Consumer<byte[]> found) throws IOException {
     this.path = path;
     this.firstIndex = firstIndexOf(path);
-    this.writer = FileChannel.open(path, CREATE, WRITE);
-    this.reader = new RandomAccessFile(path.toFile(), "r");
-    this.fileBytes = writer.size();
+    writer = FileChannel.open(path, CREATE, WRITE);
+    fileBytes = writer.size();
     try (var in =
         new DataInputStream(
             new BufferedInputStream(new FileInputStream(path.toFile()), SMALL_APPEND_BYTES))) {
@@ -97,7 +98,14 @@ final class Segment implements Closeable {
 
   synchronized byte[] read(long index) throws IOException {
     int slot = Math.toIntExact(index - firstIndex);
-    byte[] payload = slot < count ? readAt(index, offsets[slot], offsets[slot + 1]) : null;
+    byte[] payload;
+    try {
+      payload = slot < count ? readAt(index, offsets[slot], offsets[slot + 1]) : null;
+    } finally {
+      if (writer == null) {
+        rest();
+      }
+    }
     if (payload == null) {
       throw new CorruptionException("Entry " + index + " in " + path + " fails its checksum");
     }
@@ -115,8 +123,7 @@ final class Segment implements Closeable {
     }
     long through = 0;
     if (start + HEADER_BYTES < fileBytes) {
-      reader.seek(start);
-      long end = start + HEADER_BYTES + Integer.toUnsignedLong(reader.readInt());
+      long end = start + HEADER_BYTES + Integer.toUnsignedLong(readerAt(start).readInt());
       if (end < fileBytes && !lacksSector(start, end)) {
         long index = nextIndex();
         for (byte[] payload; (payload = readAt(++index, end, fileBytes)) != null; ) {
@@ -142,10 +149,10 @@ final class Segment implements Closeable {
   private boolean isZero(long start, long end) throws IOException {
     byte[] zeros = new byte[(int) Math.min(end - start, SMALL_APPEND_BYTES)];
     byte[] found = new byte[zeros.length];
-    reader.seek(start);
+    RandomAccessFile in = readerAt(start);
     for (long at = start; at < end; at += zeros.length) {
       int length = (int) Math.min(end - at, zeros.length);
-      reader.readFully(found, 0, length);
+      in.readFully(found, 0, length);
       if (!Arrays.equals(found, 0, length, zeros, 0, length)) {
         return false;
       }
@@ -182,7 +189,7 @@ final class Segment implements Closeable {
       }
     }
     end = write(gathered.clear(), end);
-    writer.force(false);
+    writer().force(false);
     fileBytes = Math.max(fileBytes, end);
     for (byte[] payload : payloads) {
       add(payload.length);
@@ -201,7 +208,7 @@ final class Segment implements Closeable {
   private long write(ByteBuffer buffer, long start) throws IOException {
     for (int done = 0; done < buffer.capacity(); ) {
       int slice = Math.min(buffer.capacity() - done, SLICE_BYTES);
-      done += writer.write(buffer.slice(done, slice), start + done);
+      done += writer().write(buffer.slice(done, slice), start + done);
     }
     return start + buffer.capacity();
   }
@@ -221,8 +228,7 @@ final class Segment implements Closeable {
       count = Math.toIntExact(nextIndex - firstIndex);
     }
     fileBytes = bytes();
-    writer.truncate(fileBytes);
-    writer.force(true);
+    writer().truncate(fileBytes).force(true);
   }
 
   /**
@@ -254,8 +260,40 @@ final class Segment implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    try (writer) {
-      reader.close();
+    closed = true;
+    rest();
+  }
+
+  /** Holds no file open until it is next written, since a node may have thousands of segments. */
+  synchronized void rest() throws IOException {
+    try (var _ = writer;
+        var _ = reader) {
+      writer = null;
+      reader = null;
+    }
+  }
+
+  private synchronized FileChannel writer() throws IOException {
+    requireOpen();
+    if (writer == null) {
+      writer = FileChannel.open(path, WRITE);
+    }
+    return writer;
+  }
+
+  private synchronized RandomAccessFile readerAt(long offset) throws IOException {
+    requireOpen();
+    if (reader == null) {
+      reader = new RandomAccessFile(path.toFile(), "r");
+    }
+    reader.seek(offset);
+    return reader;
+  }
+
+  /** Another segment may have the name by now. */
+  private void requireOpen() throws ClosedChannelException {
+    if (closed) {
+      throw new ClosedChannelException();
     }
   }
 
@@ -269,8 +307,8 @@ final class Segment implements Closeable {
 
   private synchronized byte @Nullable [] readAt(long index, long offset, long limit)
       throws IOException {
-    reader.seek(offset);
-    return read(reader, index, Math.min(limit, reader.length()) - offset);
+    RandomAccessFile in = readerAt(offset);
+    return read(in, index, Math.min(limit, in.length()) - offset);
   }
 
   /** Null unless a whole record with that index lies in the next so many bytes. */

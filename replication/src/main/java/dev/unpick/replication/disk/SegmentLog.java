@@ -210,7 +210,7 @@ public final class SegmentLog implements Closeable {
         segments.clear();
         firstIndex = segment.firstIndex();
       }
-      segments.put(segment.firstIndex(), segment);
+      add(segment);
       nextIndex = segment.nextIndex();
     }
     if (!segments.isEmpty()) {
@@ -237,9 +237,17 @@ public final class SegmentLog implements Closeable {
     Path path = Segment.pathOf(directory, nextIndex);
     spare.moveTo(path);
     var segment = new Segment(path, _ -> {});
-    segments.put(nextIndex, segment);
+    add(segment);
     Durable.sync(directory);
     return segment;
+  }
+
+  private void add(Segment last) throws IOException {
+    Map.Entry<Long, Segment> before = segments.lastEntry();
+    segments.put(last.firstIndex(), last);
+    if (before != null) {
+      before.getValue().rest();
+    }
   }
 
   private void deleteFilesBefore(long index) throws IOException {

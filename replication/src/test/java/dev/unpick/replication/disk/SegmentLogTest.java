@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.unpick.replication.Await;
 import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LaterFormatException;
+import dev.unpick.testsupport.Descriptors;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class SegmentLogTest {
@@ -177,6 +180,22 @@ class SegmentLogTest {
       assertThat(log.firstIndex()).isEqualTo(1);
       assertThat(log.lastIndex()).isEqualTo(count);
       assertThat(log.read(count)).isEqualTo(record);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void onlyTheLastSegmentKeepsItsFileOpen() throws IOException {
+    write(RECORD_BYTES, Collections.nCopies(20, "text").toArray(String[]::new));
+    try (SegmentLog log = open(RECORD_BYTES)) {
+      for (int more = 0; more < 20; more++) {
+        log.append(List.of("text".getBytes(UTF_8)));
+      }
+      for (long index = 1; index <= 40; index++) {
+        assertThat(log.read(index)).asString().isEqualTo("text");
+      }
+
+      assertThat(Descriptors.under(folder)).filteredOn(it -> it.endsWith(".log1")).hasSize(2);
     }
   }
 

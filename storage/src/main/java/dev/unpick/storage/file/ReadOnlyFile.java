@@ -1,9 +1,7 @@
 package dev.unpick.storage.file;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -15,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * process with thousands of stores would run out of descriptors if each kept all its files open.
  */
 final class ReadOnlyFile implements Closeable {
-  /** For look-ups in history. The rest are for RocksDB, the logs and the sockets. */
-  static final Semaphore LOOK_UP_PERMITS = new Semaphore(descriptorLimit() / 8);
+  static final Semaphore LOOK_UP_PERMITS = new Semaphore(OpenFiles.OF_HISTORY);
 
   private final Path path;
   private final Semaphore permits;
@@ -68,11 +65,5 @@ final class ReadOnlyFile implements Closeable {
     if (kept == null) {
       channel.close();
     }
-  }
-
-  private static int descriptorLimit() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-        ? Math.clamp(unix.getMaxFileDescriptorCount(), 0, Integer.MAX_VALUE)
-        : Integer.MAX_VALUE;
   }
 }

@@ -19,7 +19,12 @@ final class RocksSettings implements AutoCloseable {
 
   private static final int COMPACTED_LEVEL0_FILES = 10;
   private static final int FILTER_BITS_PER_KEY = 10;
-  private static final int MAX_OPEN_FILES = 512;
+
+  /** RocksDB takes this many off its limit of open files, for those that are no tables. */
+  private static final int OTHER_FILES = 10;
+
+  /** Each shard of its cache of open tables keeps at least one. */
+  private static final int TABLES_PER_SHARD = 16;
 
   /** All of a process's stores share them. A quarter flush, or one, and the rest compact. */
   private static final int BACKGROUND_THREADS =
@@ -44,7 +49,7 @@ final class RocksSettings implements AutoCloseable {
   private final BlockCache cache;
   private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
 
-  RocksSettings(long memoryBytes, @Nullable BlockCache shared) {
+  RocksSettings(long memoryBytes, @Nullable BlockCache shared, int openTables) {
     cache = shared != null ? shared : new BlockCache(memoryBytes / 2);
     // Indexes and filters are partitioned and cached, or their memory would grow with the rows.
     var tables =
@@ -78,7 +83,9 @@ final class RocksSettings implements AutoCloseable {
             .setTargetFileSizeBase(16 << 20)
             .setBytesPerSync(1 << 20)
             .setCompactionReadaheadSize(256 << 10)
-            .setMaxOpenFiles(MAX_OPEN_FILES)
+            .setMaxOpenFiles(openTables + OTHER_FILES)
+            .setTableCacheNumshardbits(
+                Integer.SIZE - Integer.numberOfLeadingZeros(openTables / TABLES_PER_SHARD / 2))
             .setMaxFileOpeningThreads(2)
             .setSkipStatsUpdateOnDbOpen(true)
             .setMaxManifestFileSize(MAX_MANIFEST_BYTES)

@@ -2,6 +2,7 @@ package dev.unpick.storage.values;
 
 import dev.unpick.storage.error.CorruptStoreException;
 import dev.unpick.storage.file.Folders;
+import dev.unpick.storage.file.OpenFiles;
 import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.Options;
@@ -26,7 +27,7 @@ public final class RocksTables {
             .filter(name -> name.endsWith(".sst"))
             .sorted()
             .toList();
-    try (var settings = new RocksSettings(LEAST_MEMORY_BYTES, null);
+    try (var settings = new RocksSettings(LEAST_MEMORY_BYTES, null, OpenFiles.tablesOfOneAmong(1));
         RocksDB database = RocksDB.openReadOnly(settings.options, checkpoint.toString())) {
       List<String> named =
           database.getLiveFilesMetaData().stream()

@@ -44,7 +44,7 @@ final class RocksValues implements AutoCloseable {
   RocksValues(Path folder, Values.Budget budget, boolean readOnly) {
     this.folder = folder;
     storedKeys = new StoredKeys(budget.filterBytes());
-    settings = new RocksSettings(budget.rocksBytes(), budget.blocks());
+    settings = new RocksSettings(budget.rocksBytes(), budget.blocks(), budget.openTables());
     try {
       database =
           readOnly

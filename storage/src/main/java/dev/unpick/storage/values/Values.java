@@ -24,9 +24,14 @@ public final class Values implements AutoCloseable {
    * @param filterBytes Bloom filters of repairs' spaces
    * @param rocksBytes RocksDB's memtables and block cache, which are outside the heap
    * @param blocks null for a block cache of its own
+   * @param openTables how many of RocksDB's files stay open. It holds from the opening on
    */
   public record Budget(
-      long cacheBytes, long filterBytes, long rocksBytes, @Nullable BlockCache blocks) {}
+      long cacheBytes,
+      long filterBytes,
+      long rocksBytes,
+      @Nullable BlockCache blocks,
+      int openTables) {}
 
   private final RocksValues rocks;
   private final Background.Lane flushing;

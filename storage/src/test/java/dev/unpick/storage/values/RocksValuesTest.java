@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 import static org.junit.jupiter.api.condition.OS.LINUX;
 
+import dev.unpick.model.Quota;
 import dev.unpick.storage.RocksLibrary;
 import dev.unpick.storage.error.DiskFullException;
 import dev.unpick.storage.error.StoreException;
 import dev.unpick.storage.file.BytePages;
 import dev.unpick.storage.file.Folders;
+import dev.unpick.storage.file.OpenFiles;
+import dev.unpick.testsupport.Descriptors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -35,6 +38,7 @@ import org.rocksdb.Status;
 class RocksValuesTest {
   private static final int SPACE = 1;
   private static final int MEMTABLE_BYTES = 64 << 10;
+  private static final int OPEN_TABLES = OpenFiles.tablesOfOneAmong(Integer.MAX_VALUE);
   private static final int ROUNDS = RocksSettings.MAX_LEVEL0_FILES + 4;
 
   @TempDir Path folder;
@@ -44,7 +48,9 @@ class RocksValuesTest {
   @BeforeEach
   void open() {
     RocksLibrary.load();
-    rocks = new RocksValues(folder, new Values.Budget(0, 0, 4 * MEMTABLE_BYTES, null), false);
+    rocks =
+        new RocksValues(
+            folder, new Values.Budget(0, 0, 4 * MEMTABLE_BYTES, null, OPEN_TABLES), false);
   }
 
   @AfterEach
@@ -64,6 +70,21 @@ class RocksValuesTest {
     for (int round = 0; round < ROUNDS; round++) {
       assertThat(rocks.get(SPACE, key(round))).isEqualTo(value(round));
     }
+  }
+
+  @Test
+  @EnabledOnOs(LINUX)
+  void aStoreAmongManyKeepsOnlyItsShareOfTablesOpen() throws IOException {
+    setThreads(1, 0);
+    int tables = 3 * OPEN_TABLES;
+    IntStream.range(0, tables).forEach(this::checkpointAChange);
+
+    assertThat(rocks.page(SPACE, new byte[0], null, Quota.page(tables))).isNotEmpty();
+
+    assertThat(folder.toFile().list()).filteredOn(it -> it.endsWith(".sst")).hasSize(tables);
+    assertThat(Descriptors.under(folder))
+        .filteredOn(it -> it.endsWith(".sst"))
+        .hasSizeBetween(1, OPEN_TABLES);
   }
 
   @Test

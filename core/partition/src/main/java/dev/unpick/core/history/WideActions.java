@@ -10,8 +10,8 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the actions with many rows that were last read, so that work which goes row by row does not decode
- * one again for each of its rows. It does not see later revisions.
+ * Keeps the actions with many rows that were last read, so that work which goes row by row does not
+ * decode one again for each of its rows. It does not see later revisions.
  */
 public final class WideActions implements Function<Position, @Nullable Revised> {
   private static final int BYTES_PER_ROW = 200;

@@ -28,7 +28,8 @@ class WideActionsTest {
       int rows, int inputChars, int answerChars, int kept) {
     List<Write> writes =
         IntStream.range(0, rows)
-            .mapToObj(it -> new Write(new RowRef(0, "k" + it), 0, 0, Cells.EMPTY, Cells.EMPTY, false))
+            .mapToObj(
+                it -> new Write(new RowRef(0, "k" + it), 0, 0, Cells.EMPTY, Cells.EMPTY, false))
             .toList();
     Run run =
         Run.refused(Run.Status.DONE, "i".repeat(inputChars), "a".repeat(answerChars), Reads.NONE)
