@@ -216,6 +216,13 @@ begin
       e.by_trigger, e.role, e.label, e.receipts, e.path, e.statement, e.old, e.new, e.abridged);
 end $$;
 
+-- Whether this process applies a subscription that brings the publisher's own entries for its changes.
+create or replace function unpick.gets_entries() returns boolean language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  return exists (select from pg_stat_get_subscription(null) worker join pg_subscription_rel on srsubid = worker.subid
+    where srrelid = 'unpick.small_entries'::regclass and worker.pid = pg_backend_pid());
+end $$;
+
 -- Three triggers with one body. Settings cost time, so only tables whose text depends on them get
 -- them. Two run under their caller's search_path, so the body qualifies every name.
 -- A trigger has one argument if its table's key is deferrable, and otherwise two if rules read its rows.
@@ -238,6 +245,11 @@ declare
       nested pg_catalog.bool;
       change unpick.entry;
     begin
+      if pg_catalog.texteq(pg_catalog.current_setting('session_replication_role'), 'replica') then
+        if unpick.gets_entries() then
+          return new;
+        end if;
+      end if;
       if not unpick.admits_name(caller) then
         perform unpick.refuse_name();
       end if;

@@ -28,7 +28,7 @@ abstract class OnPostgres {
 
   @BeforeAll
   static void startServer() throws Exception {
-    server = new TestPostgres();
+    server = new TestPostgres("-c wal_level=logical");
     try (var connection = DriverManager.getConnection(server.newDatabase())) {
       new Sql(connection)
           .script("create user bot; create user clerk; create user pool; create user \"odd one\"");
