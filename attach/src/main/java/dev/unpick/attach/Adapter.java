@@ -30,8 +30,8 @@ public final class Adapter {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration LULL = Duration.ofSeconds(1);
 
-  /** The first half of its advisory locks: "unpk". */
-  private static final int LOCKS = 0x756e706b;
+  /** The second half of the advisory lock on the connection that undoes. */
+  private static final int UNDOING = 2;
 
   private interface Work {
     /** Returns whether there is more at once. */
@@ -60,14 +60,15 @@ public final class Adapter {
         Connection feeding = database.connect();
         Connection undoing = database.connect()) {
       Sql feed = Sessions.prepare(feeding);
-      Sql pack = exclusive(packing, 1, service, terminal);
+      Sql pack = exclusive(packing, Installation.PACKING, service, terminal);
       Installation installed = Installation.require(feed, service);
       installed.requireOwner(feed, partition.apply(Sync.asking(Sync.NO_JOURNAL)));
-      installed.upgrade(feed);
+      installed.upgrade(pack);
+      packing.setAutoCommit(false);
       var blocker = new Blocker(Sessions.prepare(blocking), service, partition, terminal::warn);
       var packer = new Packer(pack);
       long journal = installed.journal();
-      Sql undo = exclusive(undoing, 2, service, terminal);
+      Sql undo = exclusive(undoing, UNDOING, service, terminal);
       var reading = new Reading(feed, packer, journal, partition);
       var feeder = new Feeder(feed, packer, reading, blocker);
       var undoer = new Undoer(undo, packer, journal, reading::sync, LULL);
@@ -112,7 +113,7 @@ public final class Adapter {
     Sql sql = Sessions.prepare(connection);
     Installation.require(sql, service);
     for (int tries = 0;
-        sql.number("select pg_try_advisory_lock(?, ?)::int", LOCKS, lock) == 0;
+        sql.number("select pg_try_advisory_lock(?, ?)::int", Installation.LOCKS, lock) == 0;
         tries++) {
       if (tries == 10) {
         terminal.say(service + ": another adapter is running, so this one stands by");

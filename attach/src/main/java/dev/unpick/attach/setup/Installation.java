@@ -78,6 +78,23 @@ public record Installation(
       "set timezone = 'UTC' set datestyle = 'ISO' set intervalstyle = 'postgres'"
           + " set extra_float_digits = 3 set bytea_output = 'hex' set lc_monetary = 'C'";
 
+  /** The first half of an adapter's advisory locks: "unpk". */
+  public static final int LOCKS = 0x756e706b;
+
+  /** The second half of the one that it holds on the connection that packs. */
+  public static final int PACKING = 1;
+
+  /** An adapter checks the format only once it has that lock, and would misread later entries. */
+  private static final String ALONE =
+      """
+      do $$ begin
+        if not pg_try_advisory_xact_lock(%d, %d) then
+          raise object_in_use using message = 'An earlier release''s adapter is still running. Stop it first, or restart it on this release';
+        end if;
+      end $$;
+      """
+          .formatted(LOCKS, PACKING);
+
   private static final int TRIES = 40;
   private static final Duration PAUSE = Duration.ofMillis(250);
 
@@ -191,9 +208,10 @@ public record Installation(
                   service);
     } else if (require(sql, service).format < Journal.FORMAT) {
       schema =
-          withFunctions(
-              IntStream.range(require(sql, service).format, Journal.FORMAT)
-                  .mapToObj(from -> "upgrade-" + from + ".sql"));
+          ALONE
+              + withFunctions(
+                  IntStream.range(require(sql, service).format, Journal.FORMAT)
+                      .mapToObj(from -> "upgrade-" + from + ".sql"));
     }
     return "set local search_path = pg_catalog, pg_temp;\n"
         + EventTriggers.before(sql)

@@ -108,6 +108,24 @@ class OwnershipTest extends OnPostgres {
   }
 
   @Test
+  void anUpgradeIsRefusedWhileTheEarlierAdapterRuns() throws Exception {
+    String url = server.newDatabase();
+    try (InputStream dump = getClass().getResourceAsStream("release-0.7.0.sql");
+        var adapter = DriverManager.getConnection(url);
+        var installer = DriverManager.getConnection(url)) {
+      new Sql(adapter).script(new String(dump.readAllBytes(), UTF_8));
+      new Sql(adapter).script("select pg_advisory_lock(x'756e706b'::int, 1)");
+      Sql sql = Sessions.prepare(installer);
+      assertThatThrownBy(() -> Installation.install(sql, "shop", List.of(), List.of()))
+          .hasMessageContaining("adapter is still running");
+      assertThat(Installation.require(sql, "shop").format()).isEqualTo(4);
+      new Sql(adapter).script("select pg_advisory_unlock_all()");
+      Installation.install(sql, "shop", List.of(), List.of());
+      Installation.require(sql, "shop").requireCurrentFormat();
+    }
+  }
+
+  @Test
   void removalTakesATableWhoseNameUnicodeLacks() throws Exception {
     shop =
         new Shop(
