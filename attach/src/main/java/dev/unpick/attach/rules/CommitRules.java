@@ -293,9 +293,7 @@ public final class CommitRules {
   private List<Sending.Row> rowsSentBy(Layout table, TableRules own) {
     Sending.Target target = requireNonNull(own.send());
     return sends
-        .computeIfAbsent(
-            table.id(),
-            _ -> new Sending(table.name(), table.generation(), target, new ArrayList<>()))
+        .computeIfAbsent(table.id(), _ -> Sending.of(table.name(), table.generation(), target))
         .rows();
   }
 }

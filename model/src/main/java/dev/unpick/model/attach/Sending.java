@@ -5,12 +5,20 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The rows that a transaction inserted in a table, each of which is one call. */
-public record Sending(String table, long id, Target target, List<Row> rows) {
+/**
+ * The rows that a transaction inserted in a table, each of which is one call.
+ *
+ * @param alias for a table whose name is too long for a call's. Release 0.7.0 only cut that short
+ */
+public record Sending(
+    String table, long id, @Nullable String alias, Target target, List<Row> rows) {
+  private static final int TABLE_CHARS = 50;
+
   /** Of the values that one row sends. */
   public static final int MOST_CHARS = 10_000;
 
@@ -83,8 +91,16 @@ public record Sending(String table, long id, Target target, List<Row> rows) {
     void call(String name, String service, String handler, String key, String input);
   }
 
+  /** With no rows yet. */
+  public static Sending of(String table, long id, Target target) {
+    String alias = table.length() > TABLE_CHARS ? "%.30s#%x".formatted(table, id) : null;
+    return new Sending(table, id, alias, target, new ArrayList<>());
+  }
+
   public String callName(String row) {
-    return "%.50s %s".formatted(table, row);
+    return (alias != null ? alias : table.substring(0, Math.min(table.length(), TABLE_CHARS)))
+        + " "
+        + row;
   }
 
   /** Makes the call of a row with some values, or says why it cannot. */
