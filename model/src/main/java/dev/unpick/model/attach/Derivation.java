@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param gaps true if a row that is not in its sum, but may be after a repair, lacks a summed cell.
  *     Only then does a replay look whether cells are known, so those of release 0.7.0 read as they
  *     did
+ * @param strays if the rule fits, and only these keep it from counting
  */
 public record Derivation(
     int rule,
@@ -25,12 +26,13 @@ public record Derivation(
     Fit fit,
     @Nullable String held,
     @Nullable Boolean repeated,
-    @Nullable Boolean gaps) {
+    @Nullable Boolean gaps,
+    @Nullable List<Stray> strays) {
   /** One that is yet to be tried. */
   public static Derivation untried(
       int rule, String key, List<Joined> joined, @Nullable String written, boolean repeated) {
     return new Derivation(
-        rule, key, joined, written, Fit.UNKNOWN, null, repeated ? true : null, null);
+        rule, key, joined, written, Fit.UNKNOWN, null, repeated ? true : null, null, null);
   }
 
   /** Whether the rule explains what was written. */
@@ -56,12 +58,27 @@ public record Derivation(
    */
   public record Joined(List<String> keys, List<String> link) {}
 
+  /**
+   * What Unpick had in a source when the transaction was recorded, though the undo of a lost repair
+   * had taken that out of the database. It goes once that order has been given again.
+   *
+   * @param column null if it is about the row's presence, which is then the value
+   */
+  public record Stray(RowName row, Shape.@Nullable Column column, @Nullable String value) {}
+
   public Derivation with(List<Joined> rows, Fit found, @Nullable String result) {
-    return new Derivation(rule, key, rows, written, found, result, repeated, gaps);
+    return new Derivation(rule, key, rows, written, found, result, repeated, gaps, strays);
   }
 
   public Derivation withGaps() {
-    return new Derivation(rule, key, joined, written, fit, held, repeated, true);
+    return new Derivation(rule, key, joined, written, fit, held, repeated, true, strays);
+  }
+
+  /** It counts wherever none of some cells has its value any more. */
+  public Derivation countingWithout(List<Stray> cells) {
+    return cells.isEmpty()
+        ? with(joined, Fit.COUNTS, null)
+        : new Derivation(rule, key, joined, written, fit, held, repeated, gaps, cells);
   }
 
   /** Nothing needs to explain a value that was there already. */

@@ -1,5 +1,7 @@
 package dev.unpick.model.attach;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.history.Action;
@@ -30,7 +32,7 @@ public record Objection(String subject, String detail, List<Change> wrong, @Null
   /** Before the columns of an edit that wrote no wrong cell. */
   public static final String BESIDE = "+beside:";
 
-  /** Before a table of which a row could not be sent. */
+  /** Before a table of which a row could not be sent, and after any other subject. */
   public static final String UNSENT = "+unsent:";
 
   /** Before a database that has lost transactions which had sent rows. */
@@ -43,8 +45,24 @@ public record Objection(String subject, String detail, List<Change> wrong, @Null
     this(subject, detail, List.of(), null);
   }
 
+  /** One question for both, so that an answer to either alone does not cover it. */
+  Objection and(Objection unsent) {
+    return new Objection(
+        subject + unsent.subject,
+        detail + ". " + unsent.detail,
+        wrong,
+        met == null ? null : Long.toHexString(Hashes.of(0, met + unsent.detail)));
+  }
+
   /** What is asked about those with a subject, unless that is just a wrong field. */
   public static @Nullable String question(String subject) {
+    int unsent = subject.indexOf(UNSENT);
+    if (unsent > 0) {
+      String first = subject.substring(0, unsent);
+      return requireNonNullElse(question(first), "Met a wrong value of " + first)
+          + ". "
+          + question(subject.substring(unsent));
+    }
     String named = subject.substring(subject.indexOf(':') + 1);
     return switch (subject.substring(0, subject.length() - named.length())) {
       case UNEXPLAINED ->

@@ -68,6 +68,23 @@ final class Rederiver implements Evaluation.Rows {
     this.findings = findings;
   }
 
+  /** Call it before the transaction's rows are applied, since it may add to a stray cell. */
+  Ruled withoutFormerStrays(Ruled ruled) {
+    var derivations = new ArrayList<Derivation>();
+    for (Derivation each : ruled.derivations()) {
+      boolean areGone = each.strays() != null && each.strays().stream().noneMatch(this::isStill);
+      derivations.add(areGone ? each.countingWithout(List.of()) : each);
+    }
+    return ruled.with(derivations);
+  }
+
+  private boolean isStill(Derivation.Stray stray) {
+    CellTable.RightRow row = cells.new RightRow(context, stray.row());
+    return stray.column() == null
+        ? Boolean.toString(row.isPresent()).equals(stray.value())
+        : CellChange.areSame(row.slot(stray.column()).get(), stray.value());
+  }
+
   void run(Transaction transaction, Ruled ruled) {
     boolean hasWork = !ruled.derivations().isEmpty() || !ruled.sends().isEmpty();
     for (RowChange row : hasWork ? transaction.rows() : List.<RowChange>of()) {

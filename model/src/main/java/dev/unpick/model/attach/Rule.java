@@ -1,5 +1,6 @@
 package dev.unpick.model.attach;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,20 @@ public record Rule(
   /** Those that are joined to its own. */
   public List<Table> others() {
     return tables.subList(1, tables.size());
+  }
+
+  /** With the foreign keys that it follows. */
+  public List<Shape.Column> columnsReadIn(long id) {
+    var columns = new ArrayList<Shape.Column>();
+    for (Table table : tables) {
+      if (table.id == id) {
+        columns.addAll(table.columns);
+      }
+      if ((table.children ? table : own()).id == id) {
+        columns.addAll(table.link);
+      }
+    }
+    return columns;
   }
 
   public boolean sums() {

@@ -172,10 +172,27 @@ public final class RuleCheck {
           fits
               && (!isPartial || rule.value().isPlainSum())
               && entry.receipts().isEmpty()
-              && read.stream().noneMatch(row -> changedUnseen.contains(row) || strays.has(row));
+              && read.stream().noneMatch(changedUnseen::contains);
       Derivation.Fit fit = isPartial ? Derivation.Fit.PARTIAL : Derivation.Fit.DIFFERS;
-      Derivation tried = counts ? counting : asked.with(joined, fit, result.text());
+      Derivation tried = asked.with(joined, fit, result.text());
+      tried = counts ? countingBesideStrays(rule, tried, read) : tried;
       return Optional.of(hasGaps(rule, read) ? tried.withGaps() : tried);
+    }
+
+    /**
+     * No rule takes a value from a stray row. But a lost repair may have worked this transaction's
+     * cells out, and whatever is worked out here replaces that in the database. So the rule has to
+     * count here too, once the lost orders have been given again.
+     */
+    private Derivation countingBesideStrays(Rule rule, Derivation tried, List<RowName> read) {
+      var cells = new ArrayList<Derivation.Stray>();
+      for (RowName row : read.stream().filter(strays::has).toList()) {
+        if (entry.again() == null || !strays.isUndone(row)) {
+          return tried;
+        }
+        cells.addAll(strays.readBy(rule, row, entry.rows()));
+      }
+      return tried.countingWithout(cells);
     }
 
     private boolean hasGaps(Rule rule, List<RowName> read) {
@@ -262,7 +279,7 @@ public final class RuleCheck {
     var before = new LinkedHashMap<RowName, @Nullable List<CellChange>>();
     rows.forEach(row -> before.put(row.row(), traces.held(row.row())));
     (followed ? strays.changedUnseen(rows).stream() : entry.rows().stream().map(RowChange::row))
-        .forEach(row -> strays.mark(row, entry.number()));
+        .forEach(row -> strays.mark(row, entry));
     traces.follow(entry, horizon);
     if (entry.principal().isEmpty()) {
       before.forEach((row, cells) -> formers.undone(entry, row, cells, traces.held(row)));

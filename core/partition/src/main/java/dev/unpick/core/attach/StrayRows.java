@@ -6,8 +6,11 @@ import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Cells;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.CellTable;
+import dev.unpick.model.attach.Derivation;
 import dev.unpick.model.attach.RowChange;
 import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Rule;
+import dev.unpick.model.attach.Sync;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
@@ -25,7 +28,7 @@ final class StrayRows {
   private final Traces traces;
   private final Rows pages;
 
-  /** With the entry that showed it. */
+  /** With the entry that showed it, negated if only lost undos have changed it. */
   private final StateTable<RowName, Long> marked;
 
   StrayRows(Staging staging, Traces traces, Rows pages) {
@@ -39,8 +42,44 @@ final class StrayRows {
             Codec.NUMBER);
   }
 
-  void mark(RowName row, long entry) {
-    marked.put(row, entry);
+  void mark(RowName row, Sync.Entry entry) {
+    boolean isUndone = entry.principal().isEmpty() && (marked.get(row) == null || isUndone(row));
+    marked.put(row, isUndone ? -entry.number() : entry.number());
+  }
+
+  /** Whether giving lost orders again can put it right. */
+  boolean isUndone(RowName row) {
+    Long entry = marked.get(row);
+    return entry != null && entry < 0;
+  }
+
+  /** What a rule reads in a row that differs here, and that a transaction does not replace. */
+  List<Derivation.Stray> readBy(Rule rule, RowName row, List<RowChange> changes) {
+    var replaced = new HashSet<Integer>();
+    for (RowChange change : changes) {
+      if (change.id() != row.table() || !change.key().equals(row.key())) {
+        continue;
+      }
+      if (change.op() == RowChange.Op.INSERT || change.op() == RowChange.Op.DELETE) {
+        return List.of();
+      }
+      change.cells().stream()
+          .filter(cell -> cell.how() == CellChange.How.SET)
+          .forEach(cell -> replaced.add(cell.slot()));
+    }
+    List<CellChange> held = traces.held(row);
+    boolean isPresent = CellTable.isPresent(page(row, 0));
+    if (isPresent != (held != null)) {
+      return List.of(new Derivation.Stray(row, null, Boolean.toString(isPresent)));
+    }
+    return rule.columnsReadIn(row.table()).stream()
+        .filter(column -> !replaced.contains(column.slot()))
+        .filter(
+            column ->
+                HeldRows.find(held, column.slot()) instanceof CellChange cell
+                    && !holds(row, List.of(cell)))
+        .map(it -> new Derivation.Stray(row, it, CellTable.valueOf(page(row, it.slot()), it)))
+        .toList();
   }
 
   void forget(RowName row) {

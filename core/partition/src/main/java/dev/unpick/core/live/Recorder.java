@@ -201,7 +201,7 @@ final class Recorder {
 
     private void raise(Action action, boolean mayWait) {
       Objection question = Objection.of(action, action.run());
-      if (question != null && mayWait && !question.subject().startsWith(Objection.UNSENT)) {
+      if (question != null && mayWait && !question.subject().contains(Objection.UNSENT)) {
         held.add(action.position());
       } else if (question != null) {
         parts.listings().askLive(action.position());
