@@ -274,7 +274,7 @@ final class PagesTest {
   }
 
   @Test
-  void theOrdersOfAReplacedLeadersLogAreAFork_andAPersonIsTold() {
+  void whatAReplacedLeaderHadDoneAloneIsTakenBack_andItsSuccessorsOrdersReturn() {
     var shop = new Shop(2);
     shop.run(1000);
     Group.StrayLog stray = shop.coordinator.strand(Duration.ofSeconds(1));
@@ -290,7 +290,9 @@ final class PagesTest {
     shop.run(2000);
 
     assertThat(shop.countRefusing("bot")).isEqualTo(2);
-    assertThat(shop.notes()).anyMatch(it -> it.contains("may have lost what it was told last"));
+    assertThat(shop.countRefusing("elf")).isZero();
+    assertThat(shop.commands()).containsExactly("revoke", "lost");
+    shop.assertIsWhole();
   }
 
   @Test

@@ -48,15 +48,21 @@ final class RandomOrders {
 
   void give(int count) {
     for (int i = 0; i < count; i++) {
-      Command order = next();
+      Command order = next("order " + given.size());
       given.add(order);
       answers.add(order.getClass().getSimpleName() + " " + answerTo(order));
       unpick.advance(Duration.ofMillis(1500));
     }
   }
 
-  private Command next() {
-    var author = new Control.Author(roll(4) == 0 ? "deputy" : "olga", "Why", "" + given.size());
+  /** Each has had its answer, so this changes nothing unless an idempotency key is lost. */
+  void repeatAll() {
+    given.forEach(order -> answers.add("again " + answerTo(order)));
+    unpick.advance(Duration.ofSeconds(2));
+  }
+
+  Command next(String key) {
+    var author = new Control.Author(roll(4) == 0 ? "deputy" : "olga", "Why", key);
     long repair = repairs.isEmpty() ? Integer.MAX_VALUE : repairs.get(roll(repairs.size()));
     String agent = List.of("bot", "bot", "elf", "elf", "deputy").get(roll(5));
     boolean applies = dice.nextBoolean();

@@ -75,6 +75,7 @@ final class ResumeIsAFailoverTest {
       run(SETTLING);
       orders.give(orders.roll(5));
       run(SETTLING);
+      orders.repeatAll();
       return orders.outcome();
     }
   }
@@ -110,6 +111,31 @@ final class ResumeIsAFailoverTest {
       twin.points.add(twin.shop.coordinator.point());
     }
     twin.loseTheLeader();
+    return twin.finish();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void alsoFromAReplacedLeaderThatHadTakenOrdersAlone(long seed) {
+    assertThat(afterAStrayLog(new Twin(seed, true)))
+        .isEqualTo(afterAStrayLog(new Twin(seed, false)));
+  }
+
+  private static RandomOrders.Outcome afterAStrayLog(Twin twin) {
+    Group coordinator = twin.shop.coordinator;
+    twin.work();
+    Group.StrayLog stray = coordinator.strand(Duration.ofSeconds(3));
+    for (int order = twin.orders.roll(4); order > 0; order--) {
+      coordinator.submitToDeposed(twin.orders.next("stray " + order), _ -> {});
+      twin.shop.unpick.cluster().timeline().runFor(Duration.ofMillis(10));
+    }
+    twin.give(3);
+    twin.shop.unpick.cluster().network().dropAll();
+    coordinator.stop(0);
+    if (twin.resumes) {
+      coordinator.resumeFrom(stray.point());
+      stray.commitTheRest();
+    }
     return twin.finish();
   }
 

@@ -49,7 +49,7 @@ final class Books {
       case Tables.Control.RELAYED_PARCELS -> false;
       // Nodes keep the topology, and must be able to change it while partitions are halted.
       case Tables.Control.TOPOLOGY -> false;
-      case Tables.Control.LAST_SHEET, Tables.Control.REBUILDING -> false;
+      case Tables.Control.LAST_SHEET, Tables.Control.PAGE_UNDOS, Tables.Control.REBUILDING -> false;
       default -> true;
     };
   }

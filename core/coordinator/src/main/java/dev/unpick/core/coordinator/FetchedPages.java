@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ final class FetchedPages {
   /** Those of the open batch. */
   private final Map<Page.Target, byte @Nullable []> puts = new LinkedHashMap<>();
 
+  /** See {@link PageUndos#in}. It is empty once any page has been applied. */
+  private List<PageUndos.Undo> undos;
+
   private long bytes;
   private LastSheet last;
 
@@ -52,11 +56,17 @@ final class FetchedPages {
     this.staging = staging;
     sheets = staging.table(Spaces.FETCHED_PAGES, Tables.Fetched.SHEETS, Key::bytes, Sheet.CODEC);
     last = LastSheet.in(staging.store());
+    undos = PageUndos.in(staging.store());
     leadersBatch = ValueFormat.lastLeadersBatch(staging.store());
   }
 
   LastSheet last() {
     return last;
+  }
+
+  /** The sheets from this place on may be of use. */
+  long firstWanted() {
+    return (undos.isEmpty() ? last : undos.getLast().to()).place() + 1;
   }
 
   long leadersBatch() {
@@ -71,11 +81,12 @@ final class FetchedPages {
   boolean applySome() {
     int count = 0;
     bytes = 0;
+    takeBackStrayPages();
     // A batch clears after it puts, so a page that clears is the last of its batch.
     for (boolean hasCleared = false;
         !hasCleared && count < MOST_PAGES_PER_BATCH && bytes < BYTES_PER_BATCH;
         count++) {
-      Found next = next();
+      Found next = pageAfter(last);
       if (next == null) {
         break;
       }
@@ -92,6 +103,31 @@ final class FetchedPages {
       puts.clear();
     }
     return count > 0;
+  }
+
+  /** A page was never committed if the partitions have another in its place. */
+  private void takeBackStrayPages() {
+    int stray = 0;
+    for (int count = 1; count <= undos.size(); count++) {
+      PageUndos.Undo undo = undos.get(count - 1);
+      Found other = pageAfter(undo.to());
+      if (other != null
+          && !other.end.equals(undo.from())
+          && other.end.lineage() >= undo.from().lineage()) {
+        stray = count;
+      }
+    }
+    for (PageUndos.Undo undo : undos.subList(0, stray)) {
+      undo.changes().changes().forEach(this::apply);
+      last = undo.to();
+    }
+    if (stray > 0) {
+      staging
+          .store()
+          .entries(Spaces.UNCOPIED_PAGES, Keys.of(last.place() + 1), null, stray)
+          .forEachRemaining(it -> staging.put(Spaces.UNCOPIED_PAGES, it.key(), null));
+    }
+    undos = List.of();
   }
 
   private void apply(Page.Change change) {
@@ -113,9 +149,9 @@ final class FetchedPages {
   }
 
   /** Null unless all its sheets are here. */
-  private @Nullable Found next() {
+  private @Nullable Found pageAfter(LastSheet end) {
     var whole = new ByteArrayOutputStream();
-    for (Sheet sheet = after(last); sheet != null; sheet = after(LastSheet.of(sheet))) {
+    for (Sheet sheet = after(end); sheet != null; sheet = after(LastSheet.of(sheet))) {
       whole.writeBytes(sheet.bytes());
       if (sheet.endsPage()) {
         return new Found(Page.CODEC.decode(whole.toByteArray()), LastSheet.of(sheet));

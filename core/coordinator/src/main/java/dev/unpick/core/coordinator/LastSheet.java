@@ -3,8 +3,7 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.books.Sheet;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Hashes;
-import dev.unpick.model.codec.Decoder;
-import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
@@ -14,6 +13,11 @@ import dev.unpick.model.store.Tables;
 public record LastSheet(long place, long id, long lineage) {
   private static final byte[] KEY = {Tables.Control.LAST_SHEET};
 
+  static final Codec<LastSheet> CODEC =
+      new Codec<>(
+          (out, it) -> out.number(it.place).fixed(it.id).number(it.lineage),
+          in -> new LastSheet(in.number(), in.fixed(), in.number()));
+
   static LastSheet of(Sheet sheet) {
     return new LastSheet(sheet.place(), sheet.id(), sheet.lineage());
   }
@@ -21,11 +25,9 @@ public record LastSheet(long place, long id, long lineage) {
   /** The first page follows an empty store, or the last batch of a release that made no pages. */
   public static LastSheet in(Store store) {
     byte[] stored = store.get(Spaces.CONTROL, KEY);
-    if (stored == null) {
-      return new LastSheet(0, ValueFormat.lastLeadersBatch(store), 0);
-    }
-    var in = new Decoder(stored);
-    return new LastSheet(in.number(), in.fixed(), in.number());
+    return stored == null
+        ? new LastSheet(0, ValueFormat.lastLeadersBatch(store), 0)
+        : CODEC.decode(stored);
   }
 
   /**
@@ -37,7 +39,6 @@ public record LastSheet(long place, long id, long lineage) {
   }
 
   public Batch.Put asPut() {
-    byte[] value = new Encoder().number(place).fixed(id).number(lineage).toBytes();
-    return new Batch.Put(Spaces.CONTROL, KEY, value);
+    return new Batch.Put(Spaces.CONTROL, KEY, CODEC.encode(this));
   }
 }

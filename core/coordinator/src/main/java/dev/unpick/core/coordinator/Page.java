@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one batch has changed in the coordinator's books. */
 record Page(long batch, List<Change> changes, List<Batch.Clear> clears) {
+  private static final int LARGE_BYTES = 4096;
+
   static final Codec<Page> CODEC =
       new Codec<>(
           (out, page) ->
@@ -38,6 +40,13 @@ record Page(long batch, List<Change> changes, List<Batch.Clear> clears) {
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Change(Target target, boolean isDelta, byte @Nullable [] bytes) {
+    /** The value before may be null if it is not known. */
+    static Change between(Target target, byte @Nullable [] before, byte @Nullable [] after) {
+      return before != null && after != null && after.length >= LARGE_BYTES
+          ? new Change(target, true, Delta.between(before, after))
+          : new Change(target, false, after);
+    }
+
     private static void write(Encoder out, Change it) {
       out.count(it.target.space).bytes(it.target.key.array());
       out.flag(it.isDelta).optional(it.bytes, Encoder::bytes);
@@ -54,7 +63,6 @@ record Page(long batch, List<Change> changes, List<Batch.Clear> clears) {
 
   /** Makes the pages of one leader, which must show it every batch. */
   static final class Writer {
-    private static final int LARGE_BYTES = 4096;
     private static final long REMEMBERED_BYTES = 8 << 20;
 
     /** The large values that were put last, oldest first. */
@@ -80,14 +88,11 @@ record Page(long batch, List<Change> changes, List<Batch.Clear> clears) {
     private Change changeOf(Target target, byte @Nullable [] value) {
       byte[] before = large.remove(target);
       bytes -= before == null ? 0 : before.length;
-      if (value == null || value.length < LARGE_BYTES) {
-        return new Change(target, false, value);
+      if (value != null && value.length >= LARGE_BYTES) {
+        large.put(target, value);
+        bytes += value.length;
       }
-      large.put(target, value);
-      bytes += value.length;
-      return before == null
-          ? new Change(target, false, value)
-          : new Change(target, true, Delta.between(before, value));
+      return Change.between(target, before, value);
     }
   }
 }

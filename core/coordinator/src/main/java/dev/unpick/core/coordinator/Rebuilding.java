@@ -145,9 +145,7 @@ final class Rebuilding implements Machine {
 
   private byte[] nextOf(int partition) {
     Fetched last = fetched.get(partition);
-    return last != null && last.lineage == state.lineage
-        ? last.next
-        : Keys.of(pages.last().place() + 1);
+    return last != null && last.lineage == state.lineage ? last.next : Keys.of(pages.firstWanted());
   }
 
   private void askIfDue(int partition, long now) {

@@ -39,6 +39,7 @@ final class UncopiedPages {
 
   private final Store store;
   private final long tenure;
+  private final PageUndos undos;
   private final Page.Writer writer = new Page.Writer();
 
   /** By place. */
@@ -54,6 +55,7 @@ final class UncopiedPages {
   UncopiedPages(Store store, long tenure) {
     this.store = store;
     this.tenure = tenure;
+    undos = new PageUndos(store);
     last = LastSheet.in(store);
     store.forEach(Spaces.UNCOPIED_PAGES, it -> note(Sheet.CODEC.decode(it.value()), 0));
     copiedThrough = entries.isEmpty() ? last.place() : 0;
@@ -76,7 +78,9 @@ final class UncopiedPages {
     var puts = new ArrayList<>(batch.puts());
     copied.forEach(place -> puts.add(new Batch.Put(Spaces.UNCOPIED_PAGES, Keys.of(place), null)));
     copied.clear();
+    undos.deleteCommitted(puts);
     if (isNamed || !page.isEmpty()) {
+      LastSheet start = last;
       byte[] whole = Page.CODEC.encode(page);
       for (int from = 0; from < whole.length; from += Sheet.MOST_BYTES) {
         int to = Math.min(whole.length, from + Sheet.MOST_BYTES);
@@ -89,11 +93,13 @@ final class UncopiedPages {
         puts.add(new Batch.Put(Spaces.UNCOPIED_PAGES, Keys.of(place), Sheet.CODEC.encode(sheet)));
       }
       puts.add(last.asPut());
+      undos.add(batch, page, start, last, puts);
     }
     return batch.withPuts(puts);
   }
 
   void committed(long batch) {
+    undos.committed(batch);
     if (bytes > HEAP_BYTES) {
       for (Entry entry : entries.descendingMap().values()) {
         if (entry.sheet == null) {
