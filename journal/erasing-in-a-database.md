@@ -40,12 +40,43 @@ Only foreign keys that cascade are followed. Under `SET NULL` the row is not her
 
 **A mistake on the way.** The first query for equal spellings named an outer column in its subquery, and so matched every row. The test caught it only because it demands that the other customer comes back.
 
+## Rows that were taken from her
+
+An undo of `orders.customer: 7 -> null` points at a customer who is gone, so the whole transaction's undo was refused (N6510).
+
+| Option | Why, or why not |
+|---|---|
+| Delete the row, as if the update had not happened | The update may be right, and the row another's by now |
+| Rewrite the journal's images | Unpick's own replay would still give the cell her key, and the two would differ for good |
+| Erase the row's history too | Its cells would go, and no repair would reach what is derived from them, as in N6502 |
+| **Assign the column its present value** | Chosen, and the only one built. Both folds already leave a cell that was set later, and a person is asked |
+
+It is done only if the row still has the value that took it from her. A row that one agent moved twice is still refused, loudly.
+
+## Keys that another row has taken
+
+Unpick has one set of cells for a key. Deleting them made the next holder's row unknown, so a copy from it counted as constant (N6502).
+
+| Option | Why, or why not |
+|---|---|
+| Do not name such a key | Her history under it would still be shown |
+| A cell that says which insert made the row | It is exact, but what 0.7.0 recorded would no longer replay to its own record |
+| Always keep the cells | Undoing both her delete and his insert puts her values back into them, for ever |
+| **Keep them, and delete them if a row is there while his insert is undone** | Chosen. The partition checks that when it hands out a step |
+
+## Orders that are repeated
+
+Three finds had one root: only the database knew that an order had been carried out, and for which rows (N6507 to N6509).
+Copying the names to the coordinator would let a restore repeat them with no adapter. It was not built: they are unbounded, and an adapter can still die between its delete and its report.
+So the database keeps each order's stamp for ever, and its names until the coordinator has retired the order. Any other installation deletes only if no earlier one can have been given the order.
+The price is that a restored partition shows no history until its adapter has run, which in a drill is never.
+
 ## What it costs
 
-An erasure by primary key now reads the whole journal if a recorded table cascades from it, as one by a column always did. With 100,000 transactions in the journal, `unpick erase` took 3.5 s with a cascade and 2.6 s without, in one run on a busy machine.
+An erasure by primary key now reads the whole journal if a recorded table refers to it, as one by a column always did. With 100,000 transactions in the journal, `unpick erase` took 3.5 s with a cascade and 2.6 s without, in one run on a busy machine.
 
 ## What it leaves
 
-- Unpick's own history is erased by key. So what another row did under one of her keys is no longer shown, though it is still undone rightly.
+- Unpick's own history is erased by key. So what another row did under one of her keys is no longer shown, though it is still repaired. If an undo had brought that row there, or a column of hers was dropped before it came, its cells go too.
 - A row that an undone transaction inserted under her key counts as hers, wherever that work then moved it.
 - An old table that still stands under another name loses her history only if the present table began as its copy. Its rows stay until it is named.

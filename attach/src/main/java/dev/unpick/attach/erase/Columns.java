@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.unpick.attach.journal.Image;
 import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.journal.Layouts;
+import dev.unpick.model.attach.RowSearch;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -91,6 +92,18 @@ final class Columns {
   /** All of the table's, with or without these columns. */
   List<Layout> layouts() {
     return layouts;
+  }
+
+  /** Under all the names that they have had. */
+  Set<RowSearch.Place> places() {
+    var places = new HashSet<RowSearch.Place>();
+    for (Layout layout : layouts) {
+      List<String> names = in(layout).stream().map(Layout.Column::name).toList();
+      if (!names.isEmpty()) {
+        places.add(new RowSearch.Place(layout.name(), names));
+      }
+    }
+    return places;
   }
 
   /** Empty if the layout is another table's, or lacks one. */

@@ -1,6 +1,7 @@
 package dev.unpick.attach.erase;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import dev.unpick.attach.journal.Commit;
@@ -10,15 +11,20 @@ import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.attach.journal.Spans;
 import dev.unpick.attach.setup.Sessions;
+import dev.unpick.attach.undo.Pins;
 import dev.unpick.model.api.ErasureCommand.Part;
 import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.RowSearch;
+import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +38,21 @@ final class Erasure {
 
   private static final Set<String> BUSY = Set.of("55P03", "40P01");
 
+  /** The adapter's role may be a pool that must name its caller. */
+  private static final String WRITING =
+      "set local lock_timeout = '500ms'; select set_config('unpick.principal', session_user, true)";
+
+  private static final String DOUBT =
+      "An earlier installation may have carried this order out, and rows with these keys may be"
+          + " new. Give it again if they are not";
+
   private final Sql sql;
   private final Packer packer;
   private final Journal journal;
   private final Part order;
+  private final boolean isDoubtful;
+
+  private final EarlierInstallations earlier;
   private final long recorded;
   private final List<Place> places = new ArrayList<>();
   private final Set<Long> xids = new HashSet<>();
@@ -48,17 +65,28 @@ final class Erasure {
   /** The oids of the tables in which it has deleted. */
   private final Set<Long> tables = new HashSet<>();
 
+  private final Pins pins = new Pins();
+  private List<ForeignKey> foreignKeys = List.of();
   private long since;
   private long through;
   private long deleted;
   private String refusal = "";
 
   /** The connection does not commit by itself. Unpick has the commits up to {@code recorded}. */
-  Erasure(Sql sql, Packer packer, Part order, long recorded) {
+  Erasure(
+      Sql sql,
+      Packer packer,
+      Synced.Erasing due,
+      long recorded,
+      Function<RowSearch, RowSearch.Found> unpick) {
     this.recorded = recorded;
     this.sql = sql;
     this.packer = packer;
-    this.order = order;
+    order = due.part();
+    isDoubtful = due.doubtful() != null;
+    earlier =
+        new EarlierInstallations(
+            packer.layouts(), requireNonNullElse(due.recorded(), Map.of()), unpick);
     journal = new Journal(sql, packer.layouts());
   }
 
@@ -94,6 +122,9 @@ final class Erasure {
       gone.removeAll(alive);
       refusal = alive.isEmpty() ? "" : "Some rows are inserted again and again";
     }
+    if (!tryPinning()) {
+      return;
+    }
     finish(found != null ? found : wholly(gone));
   }
 
@@ -106,13 +137,13 @@ final class Erasure {
   /** Returns false if it lacks a lock. */
   private boolean tryDeleting() throws SQLException {
     try {
-      // The adapter's role may be a pool that must name its caller.
-      sql.script(
-          "set local lock_timeout = '500ms'; select set_config('unpick.principal', session_user,"
-              + " true)");
+      sql.script(WRITING);
       places.clear();
       for (String table : order.tables()) {
         places.add(new Place(sql, packer.layouts(), table, order.keys()));
+      }
+      if (isDoubtful && xids.isEmpty()) {
+        throw new Place.Refused(DOUBT);
       }
       Sessions.onPath(
           sql, places.stream().map(it -> it.path).distinct().collect(joining(", ")), this::delete);
@@ -128,10 +159,7 @@ final class Erasure {
       return true;
     } catch (SQLException e) {
       String state = String.valueOf(e.getSQLState());
-      if (state.matches("null|(08|53|57|58).*")) {
-        throw e;
-      }
-      sql.connection().rollback();
+      rollBack(e);
       // The later lines have values, and so may a trigger's own message.
       String said = String.valueOf(e.getMessage());
       refusal =
@@ -140,6 +168,27 @@ final class Erasure {
               : "The delete failed with SQLSTATE " + state + ". PostgreSQL's log has the reason";
       return !BUSY.contains(state);
     }
+  }
+
+  /** Returns false if it lacks a lock. If the database refuses, it would refuse the undos too. */
+  private boolean tryPinning() throws SQLException {
+    try {
+      sql.script(WRITING);
+      pins.write(sql, packer.layouts());
+      sql.connection().commit();
+      return true;
+    } catch (SQLException e) {
+      rollBack(e);
+      return !BUSY.contains(e.getSQLState());
+    }
+  }
+
+  /** Throws a failure of the server or the connection on. */
+  private void rollBack(SQLException failure) throws SQLException {
+    if (String.valueOf(failure.getSQLState()).matches("null|(08|53|57|58).*")) {
+      throw failure;
+    }
+    sql.connection().rollback();
   }
 
   /** In one statement, so that foreign keys between the tables are checked after all of it. */
@@ -203,13 +252,23 @@ final class Erasure {
    * The rows in the journal. Null if they are just those of the keys, which saves reading it all.
    */
   private @Nullable Spans search() throws SQLException {
-    places.forEach(place -> tables.add(place.rel));
-    List<Cascade> cascades = Cascade.from(sql, packer.layouts(), List.copyOf(tables));
-    if (cascades.isEmpty() && places.stream().allMatch(Place::isNamedByKeys) && !mayHaveMoved()) {
+    findForeignKeys();
+    if (foreignKeys.isEmpty()
+        && places.stream().allMatch(Place::isNamedByKeys)
+        && !mayHaveMoved()) {
       return null;
     }
-    List<Match> named = places.stream().map(it -> it.match).toList();
-    return new Search(journal, new Sought(sql, named, cascades), this::isOwn).through(through);
+    return new Search(journal, new Sought(sql, named(), foreignKeys), this::isOwn, pins)
+        .through(through);
+  }
+
+  private void findForeignKeys() throws SQLException {
+    places.forEach(place -> tables.add(place.rel));
+    foreignKeys = ForeignKey.from(sql, packer.layouts(), List.copyOf(tables));
+  }
+
+  private List<Match> named() {
+    return places.stream().map(it -> it.match).toList();
   }
 
   /** Whether a row may have come to one of the keys from another, or left it for another. */
@@ -228,24 +287,42 @@ final class Erasure {
     return !doubts.isEmpty();
   }
 
+  /** An order in doubt deletes nothing here, but what earlier installations recorded is hers. */
+  private Set<RowName> earlierNames() throws SQLException {
+    var rows = new HashSet<>(gone);
+    if (refusal.equals(DOUBT)) {
+      places.forEach(place -> rows.addAll(place.names()));
+      findForeignKeys();
+    } else if (!refusal.isEmpty()) {
+      return Set.of();
+    }
+    // The search may take long, and no transaction may stay open meanwhile.
+    sql.connection().commit();
+    return earlier.namesOf(rows, named(), foreignKeys);
+  }
+
   /** Unpick erases by key, but the journal keeps what other rows did under those keys. */
   private void finish(Spans rows) throws SQLException {
+    var names = new ArrayList<>(gone);
+    names.addAll(earlierNames());
     boolean haveRules =
         gone.stream()
             .map(RowName::table)
             .distinct()
             .flatMap(it -> packer.layouts().ofGeneration(it).stream())
             .anyMatch(it -> it.body().rules() != null);
+    Map<RowName, Long> heirs = Heirs.of(rows, journal, through);
     // A row that waits to be sent must still reach Unpick, with all that its rules read.
     journal.strip(
         rows, haveRules, through, it -> haveRules && it.number() > recorded && !isOwn(it));
-    List<RowName> names = List.copyOf(gone);
+    DerivedValues.strip(journal, rows.keys());
     sql.run(
-        "insert into unpick.erased select ?, place, generation, key from unnest(?::bigint[],"
-            + " ?::text[]) with ordinality names (generation, key, place)",
+        "insert into unpick.erased select ?, place, generation, key, heir from unnest(?::bigint[],"
+            + " ?::text[], ?::bigint[]) with ordinality names (generation, key, heir, place)",
         order.stamp(),
         names.stream().map(RowName::table).toList(),
-        names.stream().map(RowName::key).toList());
+        names.stream().map(RowName::key).toList(),
+        names.stream().map(heirs::get).toList());
     sql.run(
         "update unpick.erasures set through = ?, rows = ?, refusal = ? where stamp = ?",
         through,

@@ -5,19 +5,21 @@ import static java.util.Objects.requireNonNull;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.model.api.ErasureCommand.Part;
 import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.RowSearch;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out each order to erase once, and remembers its rows' names for an Unpick that is
  * restored. The connection commits each statement.
  */
-public record Erasures(Sql sql, Packer packer) {
+public record Erasures(Sql sql, Packer packer, Function<RowSearch, RowSearch.Found> unpick) {
   private static final int NAMES_PER_REPORT = 1000;
 
   /**
@@ -25,12 +27,13 @@ public record Erasures(Sql sql, Packer packer) {
    *
    * @param recorded the number of the last commit that Unpick has
    */
-  public @Nullable Long carryOut(Part order, long recorded) throws SQLException {
+  public @Nullable Long carryOut(Synced.Erasing due, long recorded) throws SQLException {
+    Part order = due.part();
     if (through(order) == null && !order.tables().isEmpty()) {
       packer.rewriting().lock();
       try {
         sql.connection().setAutoCommit(false);
-        new Erasure(sql, packer, order, recorded).carryOut();
+        new Erasure(sql, packer, due, recorded, unpick).carryOut();
         sql.connection().setAutoCommit(true);
       } finally {
         packer.rewriting().unlock();
@@ -52,10 +55,16 @@ public record Erasures(Sql sql, Packer packer) {
     long stamp = due.part().stamp();
     forgetReported(requireNonNull(through(due.part())));
     var names = new ArrayList<RowName>();
+    var heirs = new ArrayList<Sync.Heir>();
     sql.forEach(
-        "select generation, key from unpick.erased where stamp = ? and place > ? order by place"
-            + " limit ?",
-        row -> names.add(new RowName(row.getLong(1), row.getString(2))),
+        "select generation, key, heir from unpick.erased where stamp = ? and place > ? order by"
+            + " place limit ?",
+        row -> {
+          names.add(new RowName(row.getLong(1), row.getString(2)));
+          if (row.getLong(3) != 0) {
+            heirs.add(new Sync.Heir(names.getLast(), row.getLong(3)));
+          }
+        },
         stamp,
         due.named(),
         NAMES_PER_REPORT);
@@ -67,7 +76,14 @@ public record Erasures(Sql sql, Packer packer) {
           List<String> refusals =
               why.isEmpty() ? List.of() : List.of("The database has kept its rows: " + why);
           found.add(
-              new Sync.Erased(stamp, due.named(), names, row.getLong(1), row.getInt(2), refusals));
+              new Sync.Erased(
+                  stamp,
+                  due.named(),
+                  names,
+                  row.getLong(1),
+                  row.getInt(2),
+                  refusals,
+                  heirs.isEmpty() ? null : heirs));
         },
         stamp);
     return found.getFirst();
@@ -78,10 +94,18 @@ public record Erasures(Sql sql, Packer packer) {
   }
 
   /**
-   * Not while Unpick waits for any. It has the commits up to a number, and may have lost an order.
+   * Not while Unpick waits for any. Rows' names go on its word that their order will not be
+   * repeated. Another cluster may have given that order, so its date has to have passed too.
    */
-  public void expire(long recorded) throws SQLException {
-    forgetReported(recorded);
-    sql.run("delete from unpick.erasures where until < extract(epoch from now()) * 1e6");
+  public void expire(Synced state) throws SQLException {
+    forgetReported(state.number());
+    if (state.erasuresFrom() != null) {
+      sql.run(
+          """
+          delete from unpick.erased where stamp in (
+            select stamp from unpick.erasures where stamp < ? and until < extract(epoch from now()) * 1e6)
+          """,
+          state.erasuresFrom());
+    }
   }
 }

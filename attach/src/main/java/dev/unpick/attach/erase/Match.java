@@ -20,6 +20,9 @@ final class Match {
 
   final Set<List<String>> values = new HashSet<>();
 
+  /** With those that have been removed. */
+  final Set<List<String>> everSought = new HashSet<>();
+
   /** The other texts for them that have been {@linkplain #learn learnt}. */
   private final Set<List<String>> spellings = new HashSet<>();
 

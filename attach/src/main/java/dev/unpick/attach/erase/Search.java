@@ -5,8 +5,10 @@ import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Edit;
 import dev.unpick.attach.journal.FormerKeys;
 import dev.unpick.attach.journal.Journal;
+import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.journal.Spans;
 import dev.unpick.attach.journal.Spans.Spot;
+import dev.unpick.attach.undo.Pins;
 import dev.unpick.model.attach.RowName;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ final class Search {
   private final Journal journal;
   private final Sought sought;
   private final Predicate<Commit> isOwn;
+  private final Pins pins;
   private final Set<Long> cancelled;
   private final Spans found = new Spans();
 
@@ -66,11 +69,15 @@ final class Search {
   private Handovers handovers = new Handovers();
   private boolean valuesChanged;
 
-  /** The predicate tells the erasure's own commits. */
-  Search(Journal journal, Sought sought, Predicate<Commit> isOwn) throws SQLException {
+  /**
+   * @param isOwn tells the erasure's own commits
+   * @param pins gets the updates whose undo would put a row back under an erased one
+   */
+  Search(Journal journal, Sought sought, Predicate<Commit> isOwn, Pins pins) throws SQLException {
     this.journal = journal;
     this.sought = sought;
     this.isOwn = isOwn;
+    this.pins = pins;
     cancelled = journal.cancelled();
   }
 
@@ -193,6 +200,9 @@ final class Search {
         continue;
       }
       takeIfLeftBehind(edit);
+      if (stands && edit.isUpdate() && edit.layout().hasKey() && !isOwn.test(commit)) {
+        pinIfItLeft(edit, Spot.before(commit, index));
+      }
       if (commit.isUndo() && sought.covers(edit.layout())) {
         restored.add(edit.row());
       }
@@ -211,6 +221,13 @@ final class Search {
       if (formerKeys[index] != 0) {
         moves.put(formerKeys[index], isErased);
       }
+    }
+  }
+
+  private void pinIfItLeft(Edit update, Spot spot) {
+    List<Layout.Column> columns = sought.leftIn(update, it -> handovers.isAnothers(it, spot));
+    if (!columns.isEmpty()) {
+      pins.add(update, columns);
     }
   }
 

@@ -70,7 +70,12 @@ public final class Feeder {
     this.reading = reading;
     journal = new Journal(sql, packer.layouts());
     this.blocker = blocker;
-    erasures = new Erasures(sql, packer);
+    erasures =
+        new Erasures(
+            sql,
+            packer,
+            search ->
+                requireNonNull(reading.sync(Sync.searching(reading.journal(), search)).found()));
     Sessions.pinText(sql);
     state = reading.start();
   }
@@ -101,7 +106,7 @@ public final class Feeder {
       return Long.MAX_VALUE;
     }
     unsent.clear();
-    return requireNonNullElse(erasures.carryOut(due.part(), state.number()), Long.MAX_VALUE);
+    return requireNonNullElse(erasures.carryOut(due, state.number()), Long.MAX_VALUE);
   }
 
   private void report(long last, long most, Sync.@Nullable Erased erased) throws SQLException {
@@ -176,7 +181,7 @@ public final class Feeder {
       expiredNanos = System.nanoTime();
       journal.expireBefore(state.oldest());
       if (state.erasing() == null) {
-        erasures.expire(state.number());
+        erasures.expire(state);
       }
     }
   }

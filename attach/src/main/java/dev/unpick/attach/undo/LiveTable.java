@@ -222,6 +222,17 @@ final class LiveTable {
     }
   }
 
+  /** Gives some columns the values that they have. */
+  void assignAgain(List<Image> rows, List<Layout.Column> columns) throws SQLException {
+    if (!rows.isEmpty() && !columns.isEmpty()) {
+      List<Layout.Column> key = layout.keyColumns();
+      texts(
+          "update only %s t set (%s) = row(%s) from %s where %s returning 1"
+              .formatted(name, names("", columns), names("t.", columns), values(key), sameKey()),
+          arrays(key, rows));
+    }
+  }
+
   /** Some columns to be written, and those that are touched with them. */
   private String targets(List<Layout.Column> columns) {
     return names("", Stream.concat(columns.stream(), touched().stream()).toList());

@@ -1,14 +1,16 @@
 -- Entries of the inbox that the adapter could not take. No undo of their transactions is made.
 create table if not exists unpick.unread (like unpick.inbox);
 
--- The orders to erase, until no restore of Unpick can repeat them. xids are the transactions that
+-- The orders to erase. They are kept for ever, so that none deletes twice. xids are the transactions that
 -- deleted their rows, after the number since. Up to through, the journal has nothing of those.
 create table if not exists unpick.erasures (
   stamp bigint primary key, until bigint not null, since bigint not null, xids bigint[] not null default '{}',
   through bigint, rows bigint not null default 0, rowless int not null default 0, refusal text not null default '');
+-- Their rows' names, until Unpick can no longer repeat them. heir is the commit that gave another row that key.
 create table if not exists unpick.erased (
   stamp bigint references unpick.erasures on delete cascade, place bigint, generation bigint not null, key text not null,
   primary key (stamp, place));
+alter table unpick.erased add column if not exists heir bigint;
 
 -- Rows of the journal as they were before an erasure, only until Unpick has been told of them.
 create table if not exists unpick.unreported (last bigint primary key, body bytea not null);

@@ -261,7 +261,8 @@ class AttachedRepairTest extends OnPostgres {
         it ->
             it.blocked() == null || late.isEmpty()
                 ? it
-                : new Synced(0, 0, 0, 0, null, 0, List.of(late.remove()), 0, 0, null, null);
+                : new Synced(
+                    0, 0, 0, 0, null, 0, List.of(late.remove()), 0, 0, null, null, null, null);
     shop.settle();
 
     assertThat(late).isEmpty();

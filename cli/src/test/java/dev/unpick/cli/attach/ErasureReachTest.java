@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,6 +139,37 @@ final class ErasureReachTest extends OnPostgres {
     erase("7", "customers");
     undoTheBot();
     assertThat(shop.rows("lines")).containsExactly("(2,2,other)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          references customers on delete set null | delete from customers | customers | (1,)
+          references customers on delete set null | delete from customers | customers,orders:customer | (1,)
+          references customers on delete cascade | update orders set customer = 9 | customers | (1,9)
+          references customers | update orders set customer = 9 | customers | (1,9)
+          not null | update orders set customer = 9 | customers,orders:customer | (1,9)
+          """)
+  void aRowThatWasTakenFromHerStaysAway_andIsAskedAbout(
+      String key, String work, String places, String order) throws Exception {
+    attach(
+        """
+        create table customers (id int primary key); create table orders (id int primary key, customer int %s);
+        insert into customers values (7), (8), (9); insert into orders values (1, 7), (2, 8)
+        """
+            .formatted(key));
+    shop.as("bot", work);
+    shop.unpick.startErasing(Stream.of(places.split(",")).map(it -> "shop." + it).toList(), "7");
+    shop.settle();
+    shop.revoke("bot");
+
+    assertThat(shop.refusals()).isEmpty();
+    assertThat(shop.rows("customers")).containsExactly("(8)", "(9)");
+    assertThat(shop.rows("orders")).containsExactly(order, "(2,8)");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+    assertThat(shop.faults()).isEmpty();
   }
 
   @Test

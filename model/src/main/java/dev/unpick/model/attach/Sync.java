@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     confirmed since, and its outcomes say which of those stand
  * @param unrecorded with the blocks: some tables that the installation has no right to record
  * @param history the {@link Synced#history} that its entries and its room are meant for
+ * @param search it only asks for this
  */
 public record Sync(
     long journal,
@@ -42,7 +43,8 @@ public record Sync(
     @Nullable Long lostAfter,
     @Nullable String unrecorded,
     @Nullable Erased erased,
-    @Nullable Long history) {
+    @Nullable Long history,
+    @Nullable RowSearch search) {
 
   /** Not 0, at which nobody is revoked: the database may have blocks that a restore has lost. */
   public static final long NO_VERSION = -1;
@@ -56,9 +58,19 @@ public record Sync(
    * @param names of some rows, after those that have been named. None once all have been
    * @param rows how many it has deleted
    * @param rowless how many times a key had none in a table
+   * @param heirs those of the names under which other rows have since been inserted
    */
   public record Erased(
-      long stamp, long from, List<RowName> names, long rows, int rowless, List<String> refusals) {}
+      long stamp,
+      long from,
+      List<RowName> names,
+      long rows,
+      int rowless,
+      List<String> refusals,
+      @Nullable List<Heir> heirs) {}
+
+  /** A row that has an erased row's key, and the number of the entry that inserted it. */
+  public record Heir(RowName row, long number) {}
 
   /** An entry, with the time that tells it from one that took its number after a loss. */
   public record Mark(long number, long micros) {}
@@ -160,6 +172,12 @@ public record Sync(
     return draft.build();
   }
 
+  public static Sync searching(long journal, RowSearch search) {
+    var draft = new Draft(journal, NO_VERSION);
+    draft.search = search;
+    return draft.build();
+  }
+
   public static Sync detaching() {
     var draft = new Draft(NO_JOURNAL, 0);
     draft.detach = true;
@@ -198,7 +216,8 @@ public record Sync(
         lostAfter,
         unrecorded,
         erased,
-        meant);
+        meant,
+        search);
   }
 
   /** It starts with nothing to say. */
@@ -217,6 +236,7 @@ public record Sync(
     @Nullable Long lostAfter;
     @Nullable String unrecorded;
     @Nullable Erased erased;
+    @Nullable RowSearch search;
 
     Draft(long journal, long enforced) {
       this.journal = journal;
@@ -240,7 +260,8 @@ public record Sync(
           lostAfter,
           unrecorded,
           erased,
-          null);
+          null,
+          search);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.unpick.model.attach;
 
 import dev.unpick.model.api.ErasureCommand;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param history changes whenever the partition has lost some of its history. At first 0
  * @param reached the last {@link Sync#reached}
  * @param erasing no entry after its deletes may be reported until it has gone from here
+ * @param erasuresFrom no order to erase with an earlier stamp is given again. Null if that is not
+ *     known
+ * @param found for a {@link Sync#search}
  */
 public record Synced(
     long journal,
@@ -29,7 +33,38 @@ public record Synced(
     long claim,
     long history,
     Sync.@Nullable Mark reached,
-    @Nullable Erasing erasing) {
+    @Nullable Erasing erasing,
+    @Nullable Long erasuresFrom,
+    RowSearch.@Nullable Found found) {
+
+  /** With nothing about the rows of erasures. */
+  public Synced(
+      long journal,
+      long number,
+      long micros,
+      long revocations,
+      @Nullable List<String> blocked,
+      long oldest,
+      List<Step> steps,
+      long claim,
+      long history,
+      Sync.@Nullable Mark reached,
+      @Nullable Erasing erasing) {
+    this(
+        journal,
+        number,
+        micros,
+        revocations,
+        blocked,
+        oldest,
+        steps,
+        claim,
+        history,
+        reached,
+        erasing,
+        null,
+        null);
+  }
 
   /** The number of the last entry that it has of some journal. */
   public long numberIn(long other) {
@@ -40,8 +75,14 @@ public record Synced(
    * An order to erase. Once all its rows have been named, it has no tables.
    *
    * @param named how many have been
+   * @param doubtful true if another installation may have carried it out
+   * @param recorded the names of all tables that have been recorded, by the ids of their shapes
    */
-  public record Erasing(ErasureCommand.Part part, long named) {}
+  public record Erasing(
+      ErasureCommand.Part part,
+      long named,
+      @Nullable Boolean doubtful,
+      @Nullable Map<Long, String> recorded) {}
 
   /** To make something stand in the database, or to end that, once for each key. */
   public record Step(

@@ -127,6 +127,11 @@ final class Erasures {
     return Math.max(books.get().settled, liveStamps.isEmpty() ? 0 : liveStamps.last());
   }
 
+  /** Of the first order that is not retired, or 0. */
+  long firstLiveStamp() {
+    return liveStamps.isEmpty() ? 0 : liveStamps.first();
+  }
+
   Order order(long id) {
     return requireNonNull(tables.orders.get(id));
   }

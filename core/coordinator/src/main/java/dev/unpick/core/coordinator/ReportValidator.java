@@ -122,6 +122,7 @@ final class ReportValidator {
         erasures.nextFor(partition),
         erasures.takenBy(partition),
         erasures.lastStamp(),
+        erasures.firstLiveStamp(),
         erasures.purges(),
         erasures.endings.purgedPages());
   }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.unpick.core.history.Rows;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
@@ -23,10 +24,13 @@ import dev.unpick.model.view.Change;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Translates between the {@link CellTable} and the database's own tables, keys and columns. */
 public record DatabaseNames(String service, Rows rows) {
+  private static final int SHAPES_PER_SCAN = 256;
 
   /** A cell's two values, given as JSON of the generic table. */
   public Change change(
@@ -144,9 +148,27 @@ public record DatabaseNames(String service, Rows rows) {
                 shape.columns().stream().map(Shape.Column::name).toList()));
   }
 
+  /** The name of each table that any installation has recorded, by its id. */
+  public Map<Long, String> tables() {
+    var names = new TreeMap<Long, String>();
+    rows.visit(
+        Attached.SHAPES,
+        Attached.shapeKey(0),
+        Attached.shapeKey(""),
+        SHAPES_PER_SCAN,
+        (_, cells) -> {
+          Shape shape = requireNonNull(shapeIn(cells));
+          names.put(shape.id(), shape.name());
+          return true;
+        });
+    return names;
+  }
+
   private @Nullable Shape shape(String key) {
-    return rows.get(new RowRef(Attached.SHAPES, key)).get(1) instanceof Value.Text text
-        ? Json.read(text.value(), Shape.class)
-        : null;
+    return shapeIn(rows.get(new RowRef(Attached.SHAPES, key)));
+  }
+
+  private static @Nullable Shape shapeIn(Cells row) {
+    return row.get(1) instanceof Value.Text text ? Json.read(text.value(), Shape.class) : null;
   }
 }

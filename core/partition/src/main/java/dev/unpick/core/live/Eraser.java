@@ -79,7 +79,9 @@ public final class Eraser {
     var rows = new ArrayList<RowRef>();
     boolean isLast = true;
     if (isAttached) {
-      CellTable.Page.parse(name).all().filter(this::isStored).forEach(rows::add);
+      if (!erased.hasHeir(name)) {
+        CellTable.Page.parse(name).all().filter(this::isStored).forEach(rows::add);
+      }
     } else {
       isLast = parts.rows().under(name, room, rows::add);
     }

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.core.attach.Aftermath;
 import dev.unpick.core.attach.ConfirmedUndos;
+import dev.unpick.core.attach.DatabaseNames;
+import dev.unpick.core.attach.EarlierRows;
 import dev.unpick.core.attach.ExpiringTables;
 import dev.unpick.core.attach.JournalPlaces;
 import dev.unpick.core.attach.Lag;
 import dev.unpick.core.attach.StepQueue;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.ErasedKeys;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.question.ListEntry;
 import dev.unpick.core.repair.Repairs;
@@ -22,8 +25,11 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.attach.Exposure;
 import dev.unpick.model.attach.Recast;
+import dev.unpick.model.attach.RowChange;
+import dev.unpick.model.attach.RowSearch;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.model.attach.Transaction;
@@ -48,7 +54,11 @@ public final class Reported {
   /** The values of the transactions whose undos one answer hands out are noted in one batch. */
   private static final int UNDONE_CHARS = 4 << 20;
 
-  /** See {@link Sync} and {@link Synced} for the parts. The journal is 0 before the first. */
+  /**
+   * See {@link Sync} and {@link Synced} for the parts. The journal is 0 before the first.
+   *
+   * @param firstHistory the {@link Synced#history} in which this journal first reported
+   */
   private record Progress(
       long journal,
       long number,
@@ -56,10 +66,18 @@ public final class Reported {
       long enforced,
       boolean detached,
       @Nullable Long claim,
-      Sync.@Nullable Mark reached) {
+      Sync.@Nullable Mark reached,
+      @Nullable Long firstHistory) {
     Progress after(Sync.Entry entry) {
       return new Progress(
-          journal, entry.number(), entry.micros(), enforced, detached, claim, reached);
+          journal,
+          entry.number(),
+          entry.micros(),
+          enforced,
+          detached,
+          claim,
+          reached,
+          firstHistory);
     }
   }
 
@@ -98,7 +116,7 @@ public final class Reported {
     this.parts = parts;
     this.repairs = repairs;
     this.lookups = lookups;
-    var none = new Progress(0, 0, 0, 0, false, null, null);
+    var none = new Progress(0, 0, 0, 0, false, null, null, null);
     stored =
         parts
             .staging()
@@ -187,7 +205,7 @@ public final class Reported {
         parts.post().respond(ticket, Reply.refuse(Problem.CONFLICT, why));
         return;
       }
-      was = new Progress(sync.journal(), 0, 0, 0, false, was.claim, null);
+      was = new Progress(sync.journal(), 0, 0, 0, false, was.claim, null, parts.loss().foundAt());
     }
     aftermath.hear(sync);
     long enforced =
@@ -195,14 +213,24 @@ public final class Reported {
     boolean detached = sync.detach() || (was.detached && !sync.anew());
     Sync.Mark reached = sync.reached() != null ? sync.reached() : was.reached;
     var next =
-        new Progress(was.journal, was.number, was.micros, enforced, detached, claim(now), reached);
+        new Progress(
+            was.journal,
+            was.number,
+            was.micros,
+            enforced,
+            detached,
+            claim(now),
+            reached,
+            was.firstHistory);
 
     if (!next.equals(stored.get())) {
       stored.set(next);
     }
     lag.note(sync, now);
     if (sync.erased() != null && parts.erased().name(sync.erased(), now)) {
-      sync.erased().names().forEach(recorder.rules::forget);
+      sync.erased().names().stream()
+          .filter(row -> !parts.erased().hasHeir(ErasedKeys.nameOf(row)))
+          .forEach(recorder.rules::forget);
     }
     if (sync.anew()) {
       steps.giveUpOnFetched(now);
@@ -312,8 +340,7 @@ public final class Reported {
 
   private Reply state(Sync sync, long now) {
     RevocationLog log = parts.revocations();
-    boolean isFeeder =
-        sync.journal() != Sync.NO_JOURNAL && sync.room() == 0 && sync.blocks() == null;
+    RowSearch search = sync.search();
     if (sync.lostAfter() != null && sync.lostAfter() < stored.get().number) {
       confirmed.askAboutUnmarked(repairs.standing().lastDone());
     }
@@ -333,7 +360,31 @@ public final class Reported {
             claim(now),
             parts.loss().foundAt(),
             stored.get().reached,
-            isFeeder ? parts.erased().erasing() : null));
+            isFeeding(sync) ? erasing() : null,
+            parts.erased().repeatableFrom(),
+            search == null
+                ? null
+                : EarlierRows.find(search, sync.journal(), parts.staging().store())));
+  }
+
+  /** Only an adapter's feeder erases. Commands that merely ask must not count as given an order. */
+  private boolean isFeeding(Sync sync) {
+    return sync.journal() != Sync.NO_JOURNAL
+        && sync.room() == 0
+        && (sync.anew() || sync.history() != null || sync.enforced() != Sync.NO_VERSION);
+  }
+
+  private Synced.@Nullable Erasing erasing() {
+    Long stamp = parts.erased().firstUnfinished();
+    if (stamp == null) {
+      return null;
+    }
+    Progress at = stored.get();
+    var names = new DatabaseNames(parts.service().name(), parts.rows());
+    return parts
+        .erased()
+        .unnamed()
+        .show(stamp, at.journal, requireNonNullElse(at.firstHistory, 0L), names.tables());
   }
 
   private List<Synced.Step> take(int room, long now) {
@@ -347,20 +398,39 @@ public final class Reported {
       boolean asAdds = !step.ends() && step.what().as() == Recast.ADDS;
       boolean undoes = asAdds || (step.ends() && step.what().ofCommit());
       chars += step.what().values() == null ? 0 : Json.write(step.what()).length();
+      boolean mayOustHeirs = step.what().ofCommit() && parts.erased().any();
       Action action =
-          undoes ? parts.history().live(EffectId.parse(step.effect()).action().position()) : null;
-      if (action != null) {
-        String input = action.run().input();
-        chars += input.length();
-        Transaction transaction = Json.read(input, Transaction.class);
+          undoes || mayOustHeirs
+              ? parts.history().live(EffectId.parse(step.effect()).action().position())
+              : null;
+      if (action == null) {
+        continue;
+      }
+      String input = action.run().input();
+      chars += input.length();
+      Transaction transaction = Json.read(input, Transaction.class);
+      if (undoes) {
         recorder.traces.undoing(
             asAdds ? transaction.numbersSet() : transaction,
             stored.get().number,
             repairs.standing().horizon(),
             now);
       }
+      if (mayOustHeirs) {
+        checkHeirs(transaction, step.ends());
+      }
     }
     return taken;
+  }
+
+  private void checkHeirs(Transaction revised, boolean undone) {
+    for (RowChange row : revised.rows()) {
+      String name = ErasedKeys.nameOf(row.row());
+      if (parts.erased().hasHeir(name)) {
+        boolean hasRow = CellTable.isPresent(parts.rows().get(CellTable.Page.parse(name).ref()));
+        parts.erased().revised(name, revised.number(), undone, hasRow);
+      }
+    }
   }
 
   /** It outlasts installations, and a backup from before it was first given leads to the same. */

@@ -3,6 +3,7 @@ package dev.unpick.core.partition;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.core.control.Lineage;
+import dev.unpick.core.partition.ErasureMark.Heir;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -16,7 +17,6 @@ import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.attach.RowName;
 import dev.unpick.model.attach.Sync;
-import dev.unpick.model.attach.Synced;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
@@ -24,10 +24,8 @@ import dev.unpick.model.history.Era;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -58,7 +56,7 @@ public final class ErasedKeys {
   /** The names whose rows have yet to be deleted. */
   private final StateTable<String, Boolean> queue;
 
-  private final StateTable<Long, Synced.Erasing> unnamed;
+  private final UnnamedErasures unnamed;
 
   /** Kept for ever, so that no order is carried out twice. */
   private final StateTable<Long, Progress> progress;
@@ -76,8 +74,8 @@ public final class ErasedKeys {
   /** Each replica watches it in its store. */
   private final Register<Long> purges;
 
-  /** The stamps of the unnamed orders, or null if those have changed. */
-  private @Nullable Map<String, List<Long>> pendingByKey;
+  /** As the coordinator last said, or null if this leader has not heard. */
+  private @Nullable Long repeatableFrom;
 
   private long directedAt;
   private long inTouchFrom;
@@ -103,7 +101,7 @@ public final class ErasedKeys {
     queue =
         staging.table(
             Spaces.META, Tables.Meta.ERASURE_QUEUE, ErasedKeys::keyOf, Timelines.NO_VALUE);
-    unnamed = byStamp(staging, Tables.Meta.ERASURE_PARTS, Synced.Erasing.class);
+    unnamed = new UnnamedErasures(staging);
     progress = byStamp(staging, Tables.Meta.ERASURE_PROGRESS, Progress.class);
     live = staging.register(Spaces.META, Tables.Meta.ERASURES_LIVE, Codec.NUMBERS, List.of());
     exposed = staging.register(Spaces.META, Tables.Meta.ERASURES_EXPOSED, Codec.NUMBERS, List.of());
@@ -165,6 +163,7 @@ public final class ErasedKeys {
     if (mandate.erasure() != null && mandate.erasureAfter() == taken.get()) {
       take(mandate.erasure(), lossFoundAt);
     }
+    repeatableFrom = mandate.firstErasure() == 0 ? Long.MAX_VALUE : mandate.firstErasure();
     // After a loss, the coordinator may not yet know which orders this partition is left with.
     return mandate.erasure() != null || (lossFoundAt != 0 && mandate.erasureAfter() != taken.get());
   }
@@ -180,22 +179,27 @@ public final class ErasedKeys {
     progress.put(
         stamp, new Progress(stamp, isAttached ? 1 : part.keys().size(), 0, 0, 0, 0, List.of()));
     if (isAttached) {
-      unnamed.put(stamp, new Synced.Erasing(part, 0));
-      pendingByKey = null;
+      unnamed.add(part);
     } else {
-      part.keys().forEach(key -> mark(key, stamp, stamp < lossFoundAt));
+      part.keys().forEach(key -> mark(key, stamp, stamp < lossFoundAt, Heir.NONE));
     }
   }
 
-  /** The first order that an attached database's rows still wait for. */
-  public Synced.@Nullable Erasing erasing() {
-    for (long stamp : isAttached ? live.get() : List.<Long>of()) {
-      if (requireNonNull(progress.get(stamp)).left() > 0) {
-        var named = new Synced.Erasing(new Part(stamp, List.of(), List.of(), 0), 0);
-        return Objects.requireNonNullElse(unnamed.get(stamp), named);
-      }
-    }
-    return null;
+  public UnnamedErasures unnamed() {
+    return unnamed;
+  }
+
+  /** No order with an earlier stamp is given again. Null if that is not known. */
+  public @Nullable Long repeatableFrom() {
+    return repeatableFrom;
+  }
+
+  /** The stamp of the first order that has rows left to delete. */
+  public @Nullable Long firstUnfinished() {
+    return live.get().stream()
+        .filter(stamp -> requireNonNull(progress.get(stamp)).left() > 0)
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -204,14 +208,16 @@ public final class ErasedKeys {
    */
   public boolean name(Sync.Erased page, long now) {
     long stamp = page.stamp();
-    Synced.Erasing due = unnamed.get(stamp);
-    if (due == null || due.named() != page.from()) {
+    if (!unnamed.take(page)) {
       return false;
     }
     int count = page.names().size();
-    unnamed.put(stamp, count == 0 ? null : new Synced.Erasing(due.part(), due.named() + count));
-    pendingByKey = null;
-    page.names().forEach(row -> mark(nameOf(row), stamp, false));
+    var heirs = new HashMap<RowName, Heir>();
+    for (Sync.Heir heir : Objects.requireNonNullElse(page.heirs(), List.<Sync.Heir>of())) {
+      heirs.put(heir.row(), new Heir(Heir.State.STANDS, heir.number()));
+    }
+    page.names()
+        .forEach(row -> mark(nameOf(row), stamp, false, heirs.getOrDefault(row, Heir.NONE)));
     update(
         stamp,
         it ->
@@ -226,12 +232,41 @@ public final class ErasedKeys {
     return true;
   }
 
-  private void mark(String name, long stamp, boolean repeated) {
+  /** Whether the cells under a name are another row's, so that only its history is erased. */
+  public boolean hasHeir(String name) {
+    ErasureMark mark = any() ? marks.get(name) : null;
+    return mark != null
+        && (mark.heir().state() == Heir.State.STANDS || mark.heir().state() == Heir.State.UNDONE);
+  }
+
+  /**
+   * A repair has undone or reinstated a transaction that changed a row with an heir. While the
+   * heir's insert is undone, whatever row the key has may be the erased one.
+   */
+  public void revised(String name, long number, boolean undone, boolean hasRow) {
+    ErasureMark mark = requireNonNull(marks.get(name));
+    Heir heir = mark.heir();
+    if (number == heir.number()) {
+      heir = heir.in(undone ? Heir.State.UNDONE : Heir.State.STANDS);
+    }
+    if (hasRow && heir.state() == Heir.State.UNDONE) {
+      heir = heir.in(Heir.State.OUSTED);
+      enqueue(name);
+    }
+    marks.put(name, mark.with(heir));
+  }
+
+  private void mark(String name, long stamp, boolean repeated, Heir heir) {
     ErasureMark old = Objects.requireNonNullElse(marks.get(name), ErasureMark.NONE);
     marks.put(
         name,
         new ErasureMark(
-            plus(old.stamps(), stamp), old.served(), old.erasures(), repeated, old.lastLate()));
+            plus(old.stamps(), stamp),
+            old.served(),
+            old.erasures(),
+            repeated,
+            old.lastLate(),
+            heir));
     enqueue(name);
   }
 
@@ -285,22 +320,7 @@ public final class ErasedKeys {
    * waits for the database, of which only those for the keys that it sends are listed.
    */
   public Era eraOfTransaction(long committedMicros, Stream<String> sent, long now) {
-    if (pendingByKey == null) {
-      pendingByKey = new HashMap<>();
-      for (var found : unnamed.all(Tables.Meta.ERASURE_PARTS)) {
-        Part order = found.value().part();
-        for (String key : order.keys()) {
-          pendingByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(order.stamp());
-        }
-      }
-    }
-    List<Long> pending =
-        sent.map(pendingByKey::get)
-            .filter(Objects::nonNull)
-            .flatMap(List::stream)
-            .distinct()
-            .sorted()
-            .toList();
+    List<Long> pending = unnamed.naming(sent);
     return new Era(heard(), isInTouch(now) ? 0 : Math.min(committedMicros, now), false, pending);
   }
 
@@ -376,10 +396,10 @@ public final class ErasedKeys {
    */
   public boolean dropIfServed(String name) {
     ErasureMark mark = requireNonNull(marks.get(name));
-    if (mark.served() == mark.stamps().size()) {
+    if (!mark.isDue()) {
       queue.put(name, null); // Release 0.7.0 queued a key again after a late action.
     }
-    return mark.served() == mark.stamps().size();
+    return !mark.isDue();
   }
 
   /** An erasure has deleted some of a name's rows, or the last. */
@@ -389,10 +409,11 @@ public final class ErasedKeys {
     if (isLast) {
       queue.put(name, null);
       List<Position> erasures = plus(old.erasures(), erasure.position());
+      Heir heir = hasHeir(name) ? old.heir() : Heir.NONE;
       marks.put(
           name,
           new ErasureMark(
-              old.stamps(), old.stamps().size(), erasures, old.repeated(), old.lastLate()));
+              old.stamps(), old.stamps().size(), erasures, old.repeated(), old.lastLate(), heir));
     }
     int rows = isAttached ? 0 : erasure.run().writes().size();
     for (long stamp : old.stamps()) {
@@ -443,7 +464,8 @@ public final class ErasedKeys {
     Position last = Position.max(mark.lastLate(), action.position());
     marks.put(
         action.key(),
-        new ErasureMark(mark.stamps(), mark.served(), mark.erasures(), mark.repeated(), last));
+        new ErasureMark(
+            mark.stamps(), mark.served(), mark.erasures(), mark.repeated(), last, mark.heir()));
     mark.stamps().forEach(stamp -> keptUntil(stamp, last.clock()));
     return action.asErased();
   }

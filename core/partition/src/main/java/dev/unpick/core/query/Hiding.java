@@ -43,11 +43,16 @@ final class Hiding {
   private final Evidence evidence;
   private final ErasedKeys erased;
   private final List<Query.Mention> mentions = new ArrayList<>();
+
+  /** Whether any row of an attached database may have been erased in a history that is lost. */
+  private final boolean awaitsNames;
+
   private boolean changed;
 
   Hiding(Evidence evidence) {
     this.evidence = evidence;
     erased = evidence.parts.erased();
+    awaitsNames = erased.any() && erased.unnamed().hasAnyBefore(evidence.parts.loss().foundAt());
   }
 
   Reply apply(Query query, Reply reply) {
@@ -60,6 +65,11 @@ final class Hiding {
     if (showsRows && evidence.parts.loss().awaitsBlocks()) {
       return Reply.refuse(
           Problem.UNAVAILABLE, "It has lost history, and has yet to hear what was erased");
+    }
+    if (awaitsNames && (reply instanceof Query.Versions || reply instanceof Query.Records)) {
+      return Reply.refuse(
+          Problem.UNAVAILABLE,
+          "It has lost history, and shows no rows until its adapter has said which were erased");
     }
     if (!erased.any() && !mayBeErased(evidence.horizon() - RECEIPT_MICROS)) {
       return reply;
@@ -105,7 +115,7 @@ final class Hiding {
     return read.row().table() == RowRef.ANSWERS
         ? keysAt(read.point()) != null
             || (evidence.parts.loss().foundAt() != 0 && evidence.anywhere(read.point()) == null)
-        : erased.hides(erased.nameOf(read.row()), read.point());
+        : awaitsNames || erased.hides(erased.nameOf(read.row()), read.point());
   }
 
   private void search(JsonNode node, String pointer) {
@@ -181,7 +191,7 @@ final class Hiding {
   /** Null if nothing of an action is erased. A transaction's other rows are still shown. */
   private @Nullable Predicate<String> keysAt(Position position) {
     Revised revised = evidence.anywhere(position);
-    if (revised == null || erased.hides(revised.action())) {
+    if (revised == null || awaitsNames || erased.hides(revised.action())) {
       return revised == null ? null : _ -> true;
     }
     Set<String> keys =

@@ -65,6 +65,7 @@ public final class Lineage {
    * @param erasure the next that the partition has yet to take. It obeys nothing until it has all
    * @param erasureAfter the last that it had taken. It may have lost that since
    * @param lastErasure the latest stamp in the cluster. Every partition keeps it, as a witness
+   * @param firstErasure the stamp of the first order that may still be repeated, or 0 if none may
    * @param purges see {@link Purges}
    * @param purgedPages the copies of pages before this place must go in the same purge
    */
@@ -77,6 +78,7 @@ public final class Lineage {
       ErasureCommand.@Nullable Part erasure,
       long erasureAfter,
       long lastErasure,
+      long firstErasure,
       long purges,
       long purgedPages) {
     private static final Codec<ErasureCommand.Part> PART = Codec.json(ErasureCommand.Part.class);
@@ -89,7 +91,10 @@ public final class Lineage {
               out.number(it.lossFoundAt).flag(it.lossIsOpen);
               out.optional(it.restore, Restore.CODEC.writer());
               out.optional(it.erasure, PART.writer()).number(it.erasureAfter);
-              out.number(it.lastErasure).number(it.purges).number(it.purgedPages);
+              out.number(it.lastErasure)
+                  .number(it.firstErasure)
+                  .number(it.purges)
+                  .number(it.purgedPages);
             },
             in ->
                 new Mandate(
@@ -99,6 +104,7 @@ public final class Lineage {
                     in.flag(),
                     in.optional(Restore.CODEC.reader()),
                     in.optional(PART.reader()),
+                    in.number(),
                     in.number(),
                     in.number(),
                     in.number(),
@@ -116,6 +122,7 @@ public final class Lineage {
           && Objects.equals(restore, earlier.restore)
           && erasure == null
           && lastErasure == earlier.lastErasure
+          && firstErasure == earlier.firstErasure
           && purges == earlier.purges;
     }
 
