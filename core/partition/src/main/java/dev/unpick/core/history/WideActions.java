@@ -68,7 +68,7 @@ public final class WideActions implements Function<Position, @Nullable Revised> 
   }
 
   private static long rows(Run run) {
-    return run.writes().size() + run.reads().rows().size() + run.reads().remotes().size();
+    return (long) run.writes().size() + run.reads().rows().size() + run.reads().remotes().size();
   }
 
   private static long weight(Run run) {
