@@ -14,9 +14,7 @@ final class PageGap {
 
   static Batch after(Store coordinator) {
     var staging = new Staging(coordinator, 0, 1);
-    LastSheet last = LastSheet.in(coordinator);
-    Batch.Put other = new LastSheet(last.place(), last.id() + 1, last.lineage()).asPut();
-    staging.put(other.space(), other.key(), other.value());
+    LastSheet.endChain(staging);
     ValueFormat.noteStep(staging);
     return requireNonNull(staging.seal());
   }

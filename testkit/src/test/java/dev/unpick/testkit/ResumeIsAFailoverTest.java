@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -97,6 +98,11 @@ final class ResumeIsAFailoverTest {
   void alsoAfterASecondLoss_duringTheRebuildingOrLater(long seed) {
     assertThat(afterTwoLosses(new Twin(seed, true)))
         .isEqualTo(afterTwoLosses(new Twin(seed, false)));
+  }
+
+  @Test
+  void aLimitStillHoldsForWhatADoneRepairHasYetToSend() {
+    alsoAfterASecondLoss_duringTheRebuildingOrLater(1194);
   }
 
   private static RandomOrders.Outcome afterTwoLosses(Twin twin) {

@@ -47,6 +47,7 @@ record AfterRollCall(
   }
 
   private void allowForLostOrders(RollCall.Findings findings, long now) {
+    repairStore.amend().losses++;
     if (findings.redoFrom != null) {
       Repair redo =
           redos.begin(findings.redoFrom, findings.principals, findings.unrecorded, Map.of(), now);

@@ -40,7 +40,7 @@ final class CoordinatorState {
   /** When a partition last showed that the coordinator had lost some of its history, or 0. */
   long wentBackMicros;
 
-  /** That of the last resume which is among the {@link #losses}. */
+  /** That of the last resume, or 0. */
   long lineage;
 
   /** It rises whenever any group turns out to have lost some of its history. */

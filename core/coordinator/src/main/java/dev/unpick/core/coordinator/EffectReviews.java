@@ -162,7 +162,9 @@ final class EffectReviews {
   }
 
   private void forgetAfterALoss() {
-    long losses = host.repairStore.coordinatorState().losses;
+    // No page has the partitions' counts, so any resume of the coordinator loses them.
+    CoordinatorState books = host.repairStore.coordinatorState();
+    long losses = books.losses + books.lineage;
     if (state.losses != losses) {
       state.losses = losses;
       state.scope = null;

@@ -37,7 +37,7 @@ final class FetchedPages {
 
   private final Staging staging;
   private final StateTable<Key, Sheet> sheets;
-  private final long leastLineage;
+  private final long restoreLineage;
 
   /** Those of the open batch. */
   private final Map<Page.Target, byte @Nullable []> puts = new LinkedHashMap<>();
@@ -51,8 +51,8 @@ final class FetchedPages {
   /** The batch of the last page, or else the last of the coordinator that was resumed. */
   private long leadersBatch;
 
-  FetchedPages(Staging staging, long leastLineage) {
-    this.leastLineage = leastLineage;
+  FetchedPages(Staging staging, long restoreLineage) {
+    this.restoreLineage = restoreLineage;
     this.staging = staging;
     sheets = staging.table(Spaces.FETCHED_PAGES, Tables.Fetched.SHEETS, Key::bytes, Sheet.CODEC);
     last = LastSheet.in(staging.store());
@@ -90,7 +90,11 @@ final class FetchedPages {
       if (next == null) {
         break;
       }
-      next.page.changes().forEach(this::apply);
+      // A restore to a time of the rebuilding has left marks, which earlier pages must not undo.
+      boolean isEarlier = next.end.lineage() < restoreLineage;
+      next.page.changes().stream()
+          .filter(it -> !isEarlier || it.target().space() != Spaces.BACKUP)
+          .forEach(this::apply);
       next.page.clears().forEach(staging::clear);
       hasCleared = !next.page.clears().isEmpty();
       last = next.end;
@@ -167,7 +171,6 @@ final class FetchedPages {
     Arrays.fill(to, from.length, to.length, (byte) -1);
     return sheets.scan(from, to, MOST_BRANCHES).stream()
         .map(StateTable.Found::value)
-        .filter(it -> it.lineage() >= leastLineage) // A restore may have come since the fetch.
         .max(Comparator.comparingLong(Sheet::lineage).thenComparingLong(Sheet::place))
         .orElse(null);
   }

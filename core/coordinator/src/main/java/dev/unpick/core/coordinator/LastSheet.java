@@ -1,6 +1,7 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.books.Sheet;
+import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.codec.Codec;
@@ -23,7 +24,7 @@ public record LastSheet(long place, long id, long lineage) {
   }
 
   /** The first page follows an empty store, or the last batch of a release that made no pages. */
-  public static LastSheet in(Store store) {
+  static LastSheet in(Store store) {
     byte[] stored = store.get(Spaces.CONTROL, KEY);
     return stored == null
         ? new LastSheet(0, ValueFormat.lastLeadersBatch(store), 0)
@@ -38,7 +39,14 @@ public record LastSheet(long place, long id, long lineage) {
     return Hashes.of(Hashes.of(0, ValueFormat.CURRENT), id);
   }
 
-  public Batch.Put asPut() {
+  /** Call it in a batch that changes the books and makes no page. No page then fits the store. */
+  public static void endChain(Staging staging) {
+    LastSheet last = in(staging.store());
+    Batch.Put other = new LastSheet(last.place, Hashes.of(last.id, 1), last.lineage).asPut();
+    staging.put(other.space(), other.key(), other.value());
+  }
+
+  Batch.Put asPut() {
     return new Batch.Put(Spaces.CONTROL, KEY, CODEC.encode(this));
   }
 }

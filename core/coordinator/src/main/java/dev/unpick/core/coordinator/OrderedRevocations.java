@@ -1,10 +1,13 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.books.EarlyOrder;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.revocation.Revocations;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.RestoreStatus.LaterRevocation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -15,8 +18,23 @@ final class OrderedRevocations {
   private final Map<String, List<PrincipalState>> trails;
   private final List<Ruling.Revoke> open;
 
-  OrderedRevocations(RepairStore repairs) {
-    this(repairs.revocations(), repairs.openRevocations());
+  /**
+   * With those that a resumed coordinator has only saved so far. It blocks their agents in the
+   * staging, which must not be committed.
+   */
+  static OrderedRevocations in(Staging staging, RepairStore repairs) {
+    RevocationLog log = repairs.revocations();
+    var open = new ArrayList<>(repairs.openRevocations());
+    for (EarlyOrder saved : Rebuild.in(staging).get().orders) {
+      if (saved.authority().stream().noneMatch(log.current()::isBlocked)) {
+        for (Ruling.Revoke revocation : saved.order().revocations()) {
+          PrincipalState state = log.current().of(revocation.principal());
+          log.append(List.of(state.block(PrincipalState.NO_REPAIR_YET, saved.atMicros())));
+          open.add(revocation);
+        }
+      }
+    }
+    return new OrderedRevocations(log, open);
   }
 
   OrderedRevocations(RevocationLog log, List<Ruling.Revoke> open) {

@@ -65,7 +65,7 @@ public final class OrdersAfterCut {
     var staging = new Staging(atCut, 0, 1);
     var repairs = new RepairStore(staging);
     release = RunningRelease.in(atCut);
-    cut = new OrderedRevocations(repairs);
+    cut = OrderedRevocations.in(staging, repairs);
     histories.add(cut);
     repairs.active(_ -> true).forEach(it -> active.put(it.id, it.orders));
     repairTimes =
@@ -80,7 +80,7 @@ public final class OrdersAfterCut {
   public OrdersAfterCut compare(Store later) {
     var staging = new Staging(later, 0, 1);
     var repairs = new RepairStore(staging);
-    histories.add(new OrderedRevocations(repairs));
+    histories.add(OrderedRevocations.in(staging, repairs));
     for (long id = 1; id <= repairs.coordinatorState().lastRepair; id++) {
       Repair repair = repairs.findOrThrow(id);
       listOrders(repair, repairs);
@@ -179,6 +179,7 @@ public final class OrdersAfterCut {
       }
       var author = new Control.Author(order.principal(), order.reason(), "");
       var _ = trail.add(ErasureOrders.noteOf(author, own.add(order, parts)), order.stamp());
+      LastSheet.endChain(staging);
       Batch batch = Objects.requireNonNull(staging.seal());
       commit.accept(batch);
       staging.committed(batch.id());

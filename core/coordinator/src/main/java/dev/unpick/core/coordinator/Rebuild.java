@@ -26,6 +26,12 @@ final class Rebuild {
 
   Stage stage = Stage.OVER;
 
+  /**
+   * That of the last restore before the resume. Earlier pages are of a history that was given up on
+   * purpose.
+   */
+  long leastLineage;
+
   /** Whether an operator has chosen this history over another, whose pages are then not wanted. */
   boolean isChosen;
 

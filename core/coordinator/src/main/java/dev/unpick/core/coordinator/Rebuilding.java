@@ -75,9 +75,6 @@ final class Rebuilding implements Machine {
   /** Of the books as this leader has found them. */
   private final Revocations revocations;
 
-  /** The pages from before a restore are of a history that was given up on purpose. */
-  private final long leastLineage;
-
   private final TreeSet<Integer> unheard = new TreeSet<>();
   private final Map<Integer, Long> askedAt = new HashMap<>();
 
@@ -97,8 +94,7 @@ final class Rebuilding implements Machine {
     staging = new Staging(store, term, settings.cacheEntries());
     stored = Rebuild.in(staging);
     state = stored.get();
-    leastLineage = new LastRestore(books()).lineage();
-    pages = new FetchedPages(staging, leastLineage);
+    pages = new FetchedPages(staging, new LastRestore(books()).lineage());
     fetched =
         staging.table(
             Spaces.FETCHED_PAGES,
@@ -120,6 +116,9 @@ final class Rebuilding implements Machine {
   @Override
   public void resumed(long lineage, long partedMicros, long now) {
     if (lineage > state.lineage) {
+      if (state.stage != Rebuild.Stage.FETCHING) {
+        state.leastLineage = new LastRestore(books()).lineage();
+      }
       state.lineage = lineage;
       state.stage = Rebuild.Stage.FETCHING;
       state.isChosen |= partedMicros != 0;
@@ -198,7 +197,7 @@ final class Rebuilding implements Machine {
       FirstAnswers.requireUnrevoked(order.author(), revocations::isBlocked);
       PrincipalOrders.check(order, catalog);
       EarlyBlocks.requireRoom(saved, order);
-      add(new EarlyOrder(state.lineage, Authority.namesOf(order.author()), order), now);
+      add(new EarlyOrder(state.lineage, now, Authority.namesOf(order.author()), order), now);
     }
   }
 
@@ -235,7 +234,7 @@ final class Rebuilding implements Machine {
     if (!unheard.contains(partition) || !Arrays.equals(found.from(), nextOf(partition))) {
       return;
     }
-    found.sheets().stream().filter(it -> it.lineage() >= leastLineage).forEach(this::keep);
+    found.sheets().stream().filter(it -> it.lineage() >= state.leastLineage).forEach(this::keep);
     fetched.put(partition, new Fetched(state.lineage, found.next()));
     if (found.next().length > 0) {
       ask(partition, now);

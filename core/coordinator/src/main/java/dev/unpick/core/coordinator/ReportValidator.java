@@ -94,7 +94,6 @@ final class ReportValidator {
     boolean wasWhole = rollCall.isWhole();
     lostRevocations.resumed(lineage);
     repairStore.amend().lineage = lineage;
-    repairStore.amend().losses++;
     rollCall.openFor(lineage);
     rollCall.open().followsAResume = true;
     rollCall.open().isWhole = isWhole && wasWhole;

@@ -10,11 +10,12 @@ import java.util.List;
  * @param lineage that of the resume which it has followed
  * @param authority all whose revocation would refuse it
  */
-public record EarlyOrder(long lineage, List<String> authority, Control.Revoke order) {
+public record EarlyOrder(
+    long lineage, long atMicros, List<String> authority, Control.Revoke order) {
   public static final Codec<EarlyOrder> CODEC = Codec.json(EarlyOrder.class);
 
   /** Without the partitions' clocks, which can be many. */
   public EarlyOrder asGiven() {
-    return new EarlyOrder(lineage, authority, order.asGiven());
+    return new EarlyOrder(lineage, atMicros, authority, order.asGiven());
   }
 }
