@@ -79,7 +79,7 @@ final class ReportValidator {
             tenures,
             () -> repairStore.coordinatorState().lastRepair,
             new HistoryCheck.Listener() {
-              /** A keeper may have heard of an order that no directive has followed. */
+              // A keeper may have heard of an order that no directive has followed.
               @Override
               public void lost(int witness, Lineage.Stamp heard, long now) {
                 doubtTheBooks();
