@@ -64,6 +64,17 @@ Unpick has one set of cells for a key. Deleting them made the next holder's row 
 | Always keep the cells | Undoing both her delete and his insert puts her values back into them, for ever |
 | **Keep them, and delete them if a row is there while his insert is undone** | Chosen. The partition checks that when it hands out a step |
 
+## Rows that an undo has left in doubt
+
+An undo that meets later work can put Bob's orders back under a key that is Ann's by now, or leave one row under two keys. Both come with a decision, but an erasure does not wait for it.
+
+| Option | Why, or why not |
+|---|---|
+| Let the cascade delete Bob's orders, and keep them in the journal | The erasure's own delete stands, so no answer would bring them back |
+| Delete the second copy too | An agent gives Bob's row Ann's address, Ann corrects that address, and the undo restores Bob. He would be deleted |
+| Wait while any decision is open | One forgotten decision would hold up every erasure, and `keep` leaves the rows as they are |
+| **Find those rows in the journal, and roll back if the delete takes one** | Chosen, and the only one built. It errs towards refusing: her own order that was saved by a delete and an insert counts as another's |
+
 ## Orders that are repeated
 
 Three finds had one root: only the database knew that an order had been carried out, and for which rows (N6507 to N6509).

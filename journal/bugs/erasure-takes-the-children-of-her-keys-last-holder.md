@@ -5,5 +5,5 @@
 - **Cause:** The [search](../erasing-in-a-database.md) sought her children by that key back to the transaction's start, since an insert may have been held back behind them.
 - **Fix:** `Handovers` divides a transaction where a key passes from one row to another, and a child belongs to the holder of its time.
 - **Tried first:** Ending the search at her arrival, on the way back. His orders had been taken for hers before that, so their lines were still lost.
-- **What it leaves:** An undo can put another's child under her key, with a decision. If she is erased before that is answered, PostgreSQL's own cascade deletes it. That was 5 of 597 histories.
+- **What it left:** [PostgreSQL's own cascade](erasure-guesses-after-an-undo.md), in 5 of 597 histories.
 - **Test:** `ErasureReachTest.theChildrenOfOneWhoseKeySheTookInTheSameTransactionComeBack`.

@@ -11,7 +11,7 @@ import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.attach.journal.Spans;
 import dev.unpick.attach.setup.Sessions;
-import dev.unpick.attach.undo.Pins;
+import dev.unpick.attach.undo.KnownCells;
 import dev.unpick.model.api.ErasureCommand.Part;
 import dev.unpick.model.attach.RowName;
 import dev.unpick.model.attach.RowSearch;
@@ -65,10 +65,14 @@ final class Erasure {
   /** The oids of the tables in which it has deleted. */
   private final Set<Long> tables = new HashSet<>();
 
-  private final Pins pins = new Pins();
+  private final KnownCells pins = new KnownCells();
   private List<ForeignKey> foreignKeys = List.of();
   private long since;
   private long through;
+
+  /** The last number when this try began. No undo comes after it. */
+  private long packed;
+
   private long deleted;
   private String refusal = "";
 
@@ -92,11 +96,12 @@ final class Erasure {
 
   /** It stays unfinished, with nothing deleted, if it lacks a lock. */
   void carryOut() throws SQLException {
+    packed = packer.pack();
     sql.run(
         "insert into unpick.erasures (stamp, until, since) values (?, ?, ?) on conflict do nothing",
         order.stamp(),
         order.untilMicros(),
-        packer.pack());
+        packed);
     since = sql.number("select since from unpick.erasures where stamp = ?", order.stamp());
     through = since;
     sql.forEach(
@@ -145,8 +150,10 @@ final class Erasure {
       if (isDoubtful && xids.isEmpty()) {
         throw new Place.Refused(DOUBT);
       }
-      Sessions.onPath(
-          sql, places.stream().map(it -> it.path).distinct().collect(joining(", ")), this::delete);
+      findForeignKeys();
+      String path = places.stream().map(it -> it.path).distinct().collect(joining(", "));
+      new Bystanders(journal, packed, named(), foreignKeys)
+          .guard(() -> Sessions.onPath(sql, path, this::delete));
       long xid = sql.number("select pg_current_xact_id()");
       sql.run("update unpick.erasures set xids = xids || ? where stamp = ?", xid, order.stamp());
       sql.connection().commit();
@@ -174,7 +181,7 @@ final class Erasure {
   private boolean tryPinning() throws SQLException {
     try {
       sql.script(WRITING);
-      pins.write(sql, packer.layouts());
+      pins.pin(sql, packer.layouts());
       sql.connection().commit();
       return true;
     } catch (SQLException e) {

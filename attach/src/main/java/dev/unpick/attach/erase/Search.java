@@ -1,5 +1,6 @@
 package dev.unpick.attach.erase;
 
+import static java.util.Objects.requireNonNull;
 import dev.unpick.attach.erase.Sought.Referred;
 import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Edit;
@@ -8,7 +9,7 @@ import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.journal.Spans;
 import dev.unpick.attach.journal.Spans.Spot;
-import dev.unpick.attach.undo.Pins;
+import dev.unpick.attach.undo.KnownCells;
 import dev.unpick.model.attach.RowName;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ final class Search {
   private final Journal journal;
   private final Sought sought;
   private final Predicate<Commit> isOwn;
-  private final Pins pins;
+  private final KnownCells pins;
   private final Set<Long> cancelled;
   private final Spans found = new Spans();
 
@@ -71,9 +72,9 @@ final class Search {
 
   /**
    * @param isOwn tells the erasure's own commits
-   * @param pins gets the updates whose undo would put a row back under an erased one
+   * @param pins gets what each update wrote whose undo would put a row back under an erased one
    */
-  Search(Journal journal, Sought sought, Predicate<Commit> isOwn, Pins pins) throws SQLException {
+  Search(Journal journal, Sought sought, Predicate<Commit> isOwn, KnownCells pins) throws SQLException {
     this.journal = journal;
     this.sought = sought;
     this.isOwn = isOwn;
@@ -227,7 +228,7 @@ final class Search {
   private void pinIfItLeft(Edit update, Spot spot) {
     List<Layout.Column> columns = sought.leftIn(update, it -> handovers.isAnothers(it, spot));
     if (!columns.isEmpty()) {
-      pins.add(update, columns);
+      pins.add(update.layout(), requireNonNull(update.after()), columns);
     }
   }
 

@@ -13,7 +13,6 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
-import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -352,16 +351,63 @@ final class ErasureReachTest extends OnPostgres {
 
   /** The clerk's move stands, and the agent's undo brings her back under her first key too. */
   @Test
-  void aCopyThatAnUndoHasLeftUnderAnotherKeyGoesToo() throws Exception {
+  void aRowThatAnUndoHasLeftUnderTwoKeysIsErasedOnlyUnderBoth() throws Exception {
     attach(ACCOUNTS);
     shop.as("bot", "update accounts set mail = 'ann1' where mail = 'ann'");
     shop.as("clerk", "update accounts set mail = 'ann2' where mail = 'ann1'");
     shop.revoke("bot");
     assertThat(shop.asked("wrong-row")).hasSize(1);
-    shop.unpick.startErasing(List.of("shop.accounts"), "ann2");
+    for (String key : List.of("ann", "ann2")) {
+      assertThat(refusalsOf("accounts", key)).singleElement().asString().contains("two keys");
+    }
+    assertThat(shop.rows("accounts")).hasSize(4);
+
+    assertThat(refusalsOf("accounts", "bob")).isEmpty();
+    assertThat(refusalsOf("accounts", "ann", "ann2")).isEmpty();
+    assertThat(shop.rows("accounts")).containsExactly("(cy,\"other too\",0)");
+    assertThat(history()).doesNotContain("secret");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          update customers set id = 9 where id = 8 | select | customers | 8
+          delete from orders where id = 2 | update customers set id = 9 where id = 8 | customers | 8
+          delete from customers where id = 8 | select | customers:name | new
+          """)
+  void anothersChildThatAnUndoHasPutUnderHerKeyIsNotDeleted(
+      String undone, String standing, String place, String key) throws Exception {
+    attach(FAMILY.replace("on delete cascade", "on delete cascade on update cascade"));
+    shop.as("bot", undone);
+    shop.as("clerk", standing, "insert into customers values (8, 'new')");
+    shop.as("clerk", "insert into orders values (3, 8, 'new')");
+    shop.revoke("bot");
+    assertThat(shop.rows("orders")).contains("(2,8,other)");
+
+    assertThat(refusalsOf(place, key)).singleElement().asString().contains("rows of orders");
+    assertThat(shop.rows("lines")).hasSize(2);
+
+    shop.as("clerk", "update orders set customer = 7 where id = 2");
+    assertThat(refusalsOf(place, key)).isEmpty();
+    assertThat(shop.rows("orders")).containsExactly("(1,7,secret)", "(2,7,other)");
+  }
+
+  @Test
+  void butThoseOfAnEarlierRowThatWasDeletedWithHerKeyAre() throws Exception {
+    attach(FAMILY);
+    shop.as("bot", "delete from customers where id = 7");
+    shop.as("clerk", "insert into customers values (7, 'secret again')");
+    shop.revoke("bot");
+    erase("7", "customers");
+    assertThat(shop.rows("orders")).containsExactly("(2,8,other)");
+  }
+
+  private List<String> refusalsOf(String place, String... keys) throws SQLException {
+    long id = shop.unpick.startErasing(List.of("shop." + place), keys).id();
     shop.settle();
-    List<String> streets = shop.admin.texts("select street from accounts");
-    KnownBug.stillBreaks(() -> assertThat(streets).doesNotContain("secret"));
+    return shop.unpick.erasure(id).refused();
   }
 
   @Test

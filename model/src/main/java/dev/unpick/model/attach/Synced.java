@@ -37,35 +37,6 @@ public record Synced(
     @Nullable Long erasuresFrom,
     RowSearch.@Nullable Found found) {
 
-  /** With nothing about the rows of erasures. */
-  public Synced(
-      long journal,
-      long number,
-      long micros,
-      long revocations,
-      @Nullable List<String> blocked,
-      long oldest,
-      List<Step> steps,
-      long claim,
-      long history,
-      Sync.@Nullable Mark reached,
-      @Nullable Erasing erasing) {
-    this(
-        journal,
-        number,
-        micros,
-        revocations,
-        blocked,
-        oldest,
-        steps,
-        claim,
-        history,
-        reached,
-        erasing,
-        null,
-        null);
-  }
-
   /** The number of the last entry that it has of some journal. */
   public long numberIn(long other) {
     return other == journal ? number : 0;

@@ -57,7 +57,7 @@ record ErasureMark(
                   .list(it.erasures, Encoder::position)
                   .flag(it.repeated)
                   .position(it.lastLate)
-                  .count(it.heir.state.ordinal())
+                  .text(it.heir.state.name())
                   .number(it.heir.number),
           in ->
               new ErasureMark(
@@ -67,7 +67,7 @@ record ErasureMark(
                   in.flag(),
                   in.hasMore() ? in.position() : Position.START,
                   in.hasMore()
-                      ? new Heir(Heir.State.values()[in.count()], in.number())
+                      ? new Heir(Heir.State.valueOf(in.text()), in.number())
                       : Heir.NONE));
 
   ErasureMark with(List<Long> otherStamps, int otherServed) {
