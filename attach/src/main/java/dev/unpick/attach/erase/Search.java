@@ -1,6 +1,7 @@
 package dev.unpick.attach.erase;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.unpick.attach.erase.Sought.Referred;
 import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Edit;
@@ -74,7 +75,8 @@ final class Search {
    * @param isOwn tells the erasure's own commits
    * @param pins gets what each update wrote whose undo would put a row back under an erased one
    */
-  Search(Journal journal, Sought sought, Predicate<Commit> isOwn, KnownCells pins) throws SQLException {
+  Search(Journal journal, Sought sought, Predicate<Commit> isOwn, KnownCells pins)
+      throws SQLException {
     this.journal = journal;
     this.sought = sought;
     this.isOwn = isOwn;

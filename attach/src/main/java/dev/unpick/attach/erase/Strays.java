@@ -31,7 +31,9 @@ final class Strays {
   /** The hash of each value whose parent has left it, and may be somebody else. */
   private final Set<Integer> vacated = new HashSet<>();
 
-  /** The values of named rows that this transaction has deleted, or moved, by their keys' hashes. */
+  /**
+   * The values of named rows that this transaction has deleted, or moved, by their keys' hashes.
+   */
   private final Map<Long, List<Parent>> namedLeavers = new HashMap<>();
 
   /** For each value that another row has then taken, the last commit that did so. */

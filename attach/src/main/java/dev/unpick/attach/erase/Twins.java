@@ -1,8 +1,7 @@
 package dev.unpick.attach.erase;
 
-import static java.util.Objects.requireNonNullElse;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Edit;
@@ -11,6 +10,7 @@ import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.undo.KnownCells;
 import dev.unpick.model.attach.RowName;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

@@ -30,7 +30,8 @@ final class Entries {
 
   private Entries() {}
 
-  static Sync.Entry of(Commit commit, List<RowName> parents, Layouts layouts, boolean again) {
+  static Sync.Entry of(
+      Commit commit, List<RowName> parents, Layouts layouts, boolean again, @Nullable Long heard) {
     var rows = new ArrayList<RowChange>();
     for (Edit edit : commit.edits()) {
       Layout table = edit.layout();
@@ -59,7 +60,8 @@ final class Entries {
         ruled.equals(Ruled.NOTHING) ? null : ruled,
         CommitSources.of(commit, tables),
         again ? true : null,
-        commit.visibleMicros() == 0 ? null : commit.visibleMicros());
+        commit.visibleMicros() == 0 ? null : commit.visibleMicros(),
+        heard);
   }
 
   private static @Nullable Map<Long, List<Integer>> dropped(

@@ -51,6 +51,7 @@ public final class Feeder {
   private final Reading reading;
   private final Blocker blocker;
   private final Erasures erasures;
+  private final RecordedEras eras;
   private final ArrayDeque<Commit> unsent = new ArrayDeque<>();
   private final Set<Long> namedLayouts = new HashSet<>();
   private Synced state;
@@ -78,6 +79,7 @@ public final class Feeder {
                 requireNonNull(reading.sync(Sync.searching(reading.journal(), search)).found()));
     Sessions.pinText(sql);
     state = reading.start();
+    eras = new RecordedEras(sql, state.number());
   }
 
   /** Does what there is to do. Returns whether there is more at once. */
@@ -139,7 +141,8 @@ public final class Feeder {
               commit,
               new Parents(sql, packer.layouts()).of(commit),
               packer.layouts(),
-              reading.isAgain(commit));
+              reading.isAgain(commit),
+              eras.of(commit.number()));
       entries.add(entry);
       cells +=
           entry.parents().size() + entry.via().size() + 2 * requireNonNull(entry.aliases()).size();
@@ -166,6 +169,7 @@ public final class Feeder {
                 current,
                 erased));
     reading.note(state);
+    eras.note(state);
     if (state.number() > before) {
       namedLayouts.addAll(shapes.keySet());
     }
@@ -180,6 +184,7 @@ public final class Feeder {
     if (System.nanoTime() - expiredNanos >= EXPIRY_PAUSE.toNanos()) {
       expiredNanos = System.nanoTime();
       journal.expireBefore(state.oldest());
+      eras.expireBefore(state.oldest());
       if (state.erasing() == null) {
         erasures.expire(state);
       }

@@ -33,7 +33,8 @@ public final class KnownCells {
     Image part = Image.unknown(0);
     Stream.concat(table.body().key().stream(), slots.stream())
         .forEach(slot -> part.set(slot, row.get(slot)));
-    rows.computeIfAbsent(new Columns(table.rel(), table.generation(), slots), _ -> new ArrayList<>())
+    rows.computeIfAbsent(
+            new Columns(table.rel(), table.generation(), slots), _ -> new ArrayList<>())
         .add(part);
   }
 

@@ -12,6 +12,9 @@ create table if not exists unpick.erased (
   primary key (stamp, place));
 alter table unpick.erased add column if not exists heir bigint;
 
+-- Unpick had recorded the journal up to through when heard was the last order to erase that it knew of.
+create table if not exists unpick.eras (heard bigint primary key, through bigint not null);
+
 -- Rows of the journal as they were before an erasure, only until Unpick has been told of them.
 create table if not exists unpick.unreported (last bigint primary key, body bytea not null);
 

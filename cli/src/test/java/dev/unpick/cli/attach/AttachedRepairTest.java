@@ -262,7 +262,20 @@ class AttachedRepairTest extends OnPostgres {
             it.blocked() == null || late.isEmpty()
                 ? it
                 : new Synced(
-                    0, 0, 0, 0, null, 0, List.of(late.remove()), 0, 0, null, null, null, null);
+                    0,
+                    0,
+                    0,
+                    0,
+                    null,
+                    0,
+                    List.of(late.remove()),
+                    0,
+                    0,
+                    null,
+                    null,
+                    null,
+                    null,
+                    null);
     shop.settle();
 
     assertThat(late).isEmpty();

@@ -23,7 +23,8 @@ class OwnershipTest extends OnPostgres {
   void anotherClusterLiftsNoBlockUnlessItIsGivenTheDatabase() throws Exception {
     attach(ITEMS);
     shop.revoke("bot");
-    var trial = new Synced(0, 0, 0, 0, List.of(), 0, List.of(), 42, 0, null, null, null, null);
+    var trial =
+        new Synced(0, 0, 0, 0, List.of(), 0, List.of(), 42, 0, null, null, null, null, null);
     assertThatThrownBy(() -> new Blocker(shop.own(), "shop", _ -> trial, _ -> {}))
         .hasMessageContaining("another cluster");
     assertThatThrownBy(() -> shop.as("bot", BAD_PRICE)).hasMessageContaining("bot is revoked");
@@ -68,7 +69,8 @@ class OwnershipTest extends OnPostgres {
     attach(ITEMS);
     shop.revoke("bot");
     shop.revoke(Principals.of("o'dd \"one\""));
-    var trial = new Synced(0, 0, 0, 0, List.of("bot"), 0, List.of(), 0, 0, null, null, null, null);
+    var trial =
+        new Synced(0, 0, 0, 0, List.of("bot"), 0, List.of(), 0, 0, null, null, null, null, null);
     Installation.setOwner(shop.admin, 0L);
     assertThatThrownBy(() -> new Blocker(shop.own(), "shop", _ -> trial, _ -> {}))
         .hasMessageContaining("another cluster");

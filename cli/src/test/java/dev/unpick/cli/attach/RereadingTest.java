@@ -188,8 +188,21 @@ class RereadingTest extends WithRules {
     shop.unpick.settle();
     assertThat(shop.unpick.get(Billing.TOTAL, "ann/new")).isEqualTo(100);
     assertThat(paid()).isEqualTo(Map.of("ann", 150L));
-    KnownBug.stillBreaks(
-        () -> assertThat(shop.unpick.exists(Billing.INVOICES, "ann/old")).isFalse());
+    assertThat(shop.unpick.exists(Billing.INVOICES, "ann/old")).isFalse();
+  }
+
+  @Test
+  void aTakeOverLeavesAnErasedCustomerOutOfAService() throws Exception {
+    orderAndBill("ann", "jam");
+    shop.settle();
+    shop.unpick.startErasing(List.of("shop.orders", "shop.lines:ord", "billing"), "ann");
+    shop.settle();
+    assertThat(shop.unpick.exists(Billing.INVOICES, "ann/ann")).isFalse();
+
+    takeOver();
+    shop.unpick.settle();
+    boolean isBack = shop.unpick.exists(Billing.INVOICES, "ann/ann");
+    KnownBug.stillBreaks(() -> assertThat(isBack).isFalse());
   }
 
   @Test

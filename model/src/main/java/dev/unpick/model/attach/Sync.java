@@ -86,6 +86,7 @@ public record Sync(
    * @param again true if another cluster, or a history that is lost, may have sent its rows. For an
    *     undo, if such a one has ordered it
    * @param visibleMicros for an undo, a time by which it had been committed, if that is known
+   * @param heard if it has been recorded before, the {@link Synced#heard} of that time
    */
   public record Entry(
       long number,
@@ -104,7 +105,8 @@ public record Sync(
       @Nullable Ruled ruled,
       @Nullable Sources sources,
       @Nullable Boolean again,
-      @Nullable Long visibleMicros) {}
+      @Nullable Long visibleMicros,
+      @Nullable Long heard) {}
 
   /**
    * A name by which later entries' parents may mean a row that an entry has written.

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param erasuresFrom no order to erase with an earlier stamp is given again. Null if that is not
  *     known
  * @param found for a {@link Sync#search}
+ * @param heard the stamp of the last order to erase. Null if the partition may have missed one
  */
 public record Synced(
     long journal,
@@ -35,7 +36,8 @@ public record Synced(
     Sync.@Nullable Mark reached,
     @Nullable Erasing erasing,
     @Nullable Long erasuresFrom,
-    RowSearch.@Nullable Found found) {
+    RowSearch.@Nullable Found found,
+    @Nullable Long heard) {
 
   /** The number of the last entry that it has of some journal. */
   public long numberIn(long other) {

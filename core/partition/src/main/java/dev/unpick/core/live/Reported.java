@@ -364,7 +364,8 @@ public final class Reported {
             parts.erased().repeatableFrom(),
             search == null
                 ? null
-                : EarlierRows.find(search, sync.journal(), parts.staging().store())));
+                : EarlierRows.find(search, sync.journal(), parts.staging().store()),
+            parts.erased().heardOfAll(now)));
   }
 
   /** Only an adapter's feeder erases. Commands that merely ask must not count as given an order. */

@@ -317,11 +317,20 @@ public final class ErasedKeys {
 
   /**
    * The era of a database's transaction that is recorded now. It is before each order that still
-   * waits for the database, of which only those for the keys that it sends are listed.
+   * waits for the database, of which only those for the keys that it sends are listed. One that is
+   * read again keeps its first era.
    */
-  public Era eraOfTransaction(long committedMicros, Stream<String> sent, long now) {
+  public Era eraOfTransaction(Sync.Entry entry, Stream<String> sent, long now) {
     List<Long> pending = unnamed.naming(sent);
-    return new Era(heard(), isInTouch(now) ? 0 : Math.min(committedMicros, now), false, pending);
+    if (entry.heard() != null && entry.heard() <= heard()) {
+      return new Era(entry.heard(), 0, false, pending);
+    }
+    return new Era(heard(), isInTouch(now) ? 0 : Math.min(entry.micros(), now), false, pending);
+  }
+
+  /** The stamp of the last order, or null if a later one may have been given unheard. */
+  public @Nullable Long heardOfAll(long now) {
+    return isInTouch(now) ? heard() : null;
   }
 
   private boolean isInTouch(long now) {

@@ -66,9 +66,7 @@ record ErasureMark(
                   in.list(Decoder::position),
                   in.flag(),
                   in.hasMore() ? in.position() : Position.START,
-                  in.hasMore()
-                      ? new Heir(Heir.State.valueOf(in.text()), in.number())
-                      : Heir.NONE));
+                  in.hasMore() ? new Heir(Heir.State.valueOf(in.text()), in.number()) : Heir.NONE));
 
   ErasureMark with(List<Long> otherStamps, int otherServed) {
     return new ErasureMark(otherStamps, otherServed, erasures, repeated, lastLate, heir);
