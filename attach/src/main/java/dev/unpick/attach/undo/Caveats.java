@@ -1,5 +1,7 @@
 package dev.unpick.attach.undo;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Edit;
 import dev.unpick.attach.journal.Layout;
@@ -66,10 +68,29 @@ record Caveats(Sql sql, Logs logs, Successors successors) {
             "%s now means another table, which may have a copy of the wrong rows. Put those right by hand. `send` changes only %s"
                 .formatted(name, logs.current(table).name()));
       }
+      if (step.what().ofCommit() && (undoes ? edit.after() : edit.before()) == null) {
+        reasons.addAll(missedBackfills(table));
+      }
       if (undoes && logs.layouts().isSoughtOnlyAfter(table, commit.micros())) {
         reasons.add(
             "A foreign key to %s is newer than this transaction, so work that referred to its rows may not be asked about. `send` undoes it all the same"
                 .formatted(table.name()));
+      }
+    }
+    return reasons;
+  }
+
+  /** Nothing tells a backfill from other updates of a column that a row has never had. */
+  private List<String> missedBackfills(Layout then) throws SQLException {
+    var reasons = new ArrayList<String>();
+    Layout now = requireNonNull(logs.layouts().current(then.rel()));
+    for (Layout.Column column : now.columns()) {
+      if (then.column(column.slot()) == null
+          && !column.generated()
+          && logs.updatedIn(then.generation()).contains(column.slot())) {
+        reasons.add(
+            "A row would come back without what updates, such as a backfill, have since put into %s.%s. `send` gives it the column's first value. Then fill that in by hand"
+                .formatted(now.name(), column.name()));
       }
     }
     return reasons;

@@ -3,8 +3,8 @@ package dev.unpick.cli.attach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.attach.setup.Installation;
+import dev.unpick.model.api.Control;
 import dev.unpick.postgres.Sql;
-import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -245,8 +245,19 @@ class MigrationsTest extends OnPostgres {
     shop.admin.script("alter table items add label text");
     shop.as("clerk", "update items set label = upper(note)");
     shop.revoke("bot");
-    boolean isAsked = !shop.refusals().isEmpty() || !shop.asked("wrong-row").isEmpty();
-    List<String> labels = shop.admin.texts("select concat(label) from items where id = 1");
-    KnownBug.stillBreaks(() -> assertThat(isAsked || labels.contains("TEA")).isTrue());
+    assertThat(shop.refusals()).singleElement().asString().contains("items.label");
+    shop.sendRefused();
+    assertThat(shop.rows("items")).containsExactly("(1,2.50,100,tea,)", "(2,3.20,50,bun,BUN)");
+  }
+
+  @Test
+  void soIsOneThatAReinstatementBringsBack() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", "insert into items values (3, 1, 1, 'jam')");
+    shop.revoke("bot");
+    shop.admin.script("alter table items add label text");
+    shop.as("clerk", "update items set label = upper(note)");
+    shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+    assertThat(shop.refusals()).singleElement().asString().contains("items.label");
   }
 }
