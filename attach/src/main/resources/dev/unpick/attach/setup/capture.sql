@@ -21,6 +21,18 @@ begin
     hint = 'Unpick undoes a transaction whole. Set unpick.principal before its first write, and commit before the next name.';
 end $$;
 
+-- The capture runs when its statement has ended. Its condition calls this as a row is written under a new name.
+create or replace function unpick.note_name() returns boolean language plpgsql security definer as $$
+declare
+  caller pg_catalog.text := pg_catalog.current_setting('unpick.principal', true);
+begin
+  if not unpick.admits_name(caller) then
+    perform unpick.refuse_name();
+  end if;
+  return pg_catalog.set_config('unpick.writer', pg_catalog.concat('as ', caller), true) is not null;
+end $$;
+grant execute on function unpick.note_name to public;
+
 create or replace function unpick.refuse_truncate() returns trigger language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
   raise feature_not_supported using
@@ -57,6 +69,33 @@ begin
   return null;
 end $$;
 
+-- The transactions that are open, in the form of a snapshot, for one whose own snapshot is too old to say.
+-- It asks about each that has begun since, until PostgreSQL says that an xid is in the future.
+create or replace function unpick.still_open() returns text language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  taken pg_snapshot := pg_current_snapshot();
+  own bigint := pg_current_xact_id()::text;
+  next bigint := pg_snapshot_xmax(taken)::text;
+  listed xid8;
+  running text[];
+begin
+  for listed in select pg_snapshot_xip(taken) loop
+    if pg_xact_status(listed) = 'in progress' then
+      running := running || listed::text;
+    end if;
+  end loop;
+  begin
+    loop
+      if next <> own and pg_xact_status(next::text::xid8) = 'in progress' then
+        running := running || next::text;
+      end if;
+      next := next + 1;
+    end loop;
+  exception when invalid_parameter_value then
+  end;
+  return format('%s:%s:%s', pg_snapshot_xmin(taken), next, array_to_string(running, ','));
+end $$;
+
 create or replace function unpick.take_last_turn() returns trigger language plpgsql security definer as $$
 declare
   due pg_catalog.text := pg_catalog.set_config('unpick.turn', '', true);
@@ -67,7 +106,7 @@ begin
     insert into unpick.inbox (turn, xid, at, statement, old, new, boot, began)
       values (place, pg_catalog.pg_current_xact_id(), pg_catalog.clock_timestamp(), 'turn',
         case when pg_catalog.texteq(pg_catalog.current_setting('transaction_isolation'), 'read committed')
-          then pg_catalog.concat(pg_catalog.pg_current_snapshot()) end,
+          then pg_catalog.concat(pg_catalog.pg_current_snapshot()) else unpick.still_open() end,
         case when pg_catalog.texteq(pg_catalog.current_setting('session_replication_role'), 'replica') then '1' else '0' end,
         pg_catalog.pg_postmaster_start_time(), pg_catalog.now());
   end if;

@@ -28,7 +28,8 @@ begin
   if not (select pg_has_role(relowner, 'usage') and has_schema_privilege(relnamespace, 'usage') from pg_class where oid = target) then
     return;
   end if;
-  if not exists (select from pg_trigger where (tgrelid, tgname, tgfoid, tgnargs) = (target, called, runs, coalesce(cardinality(string_to_array(argument, ',')), 0))) then
+  if not exists (select from pg_trigger where (tgrelid, tgname, tgfoid, tgnargs, tgqual is not null)
+      = (target, called, runs, coalesce(cardinality(string_to_array(argument, ',')), 0), fires like '% when (%')) then
     execute format('create or replace trigger %I %s execute function %s(%s)', called, format(fires, target), runs, argument);
   end if;
   if exists (select from pg_trigger where (tgrelid, tgname) = (target, called) and tgenabled <> 'A') then
@@ -52,6 +53,11 @@ declare
   is_source boolean := watched and exists (
     select from unpick.rules where jsonb_path_query_array(body, '$.derive.joins.table') @> to_jsonb(unpick.name_of(target)));
   rewriting boolean := cause in ('rewrite', 'conversion');
+  had_condition boolean := (select tgqual is not null from pg_trigger where (tgrelid, tgname) = (target, '!unpick'));
+  -- An upgrade must lock no table, and nor must a migration that has not.
+  notes_names boolean := watched and case when had_condition is null or unpick.has_locked(target)
+      or cause = 'installation' and (select xmin from pg_proc where oid = 'unpick.note_name'::regproc) <> pg_current_xact_id()::xid
+    then (select pools <> '{}' from unpick.installation) else had_condition end;
 begin
   if kind is null then
     return;
@@ -72,7 +78,9 @@ begin
   end if;
   if not rewriting then
     if kind = 'r' then
-      perform unpick.keep_trigger(target, '!unpick', 'after insert or update or delete on %s for each row', on_write,
+      perform unpick.keep_trigger(target, '!unpick', 'after insert or update or delete on %s for each row' || case when notes_names then
+          $when$ when (case when current_setting('unpick.writer', true) = concat('as ', current_setting('unpick.principal', true))
+            then true else unpick.note_name() end)$when$ else '' end, on_write,
         case when deferring then 'deferrable_key' when is_source then 'read, by_rules' end);
       if deferring then
         perform unpick.keep_trigger(target, '~unpick',

@@ -3,7 +3,6 @@ package dev.unpick.cli.attach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.testsupport.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,16 +106,28 @@ class NamesTest extends OnPostgres {
     assertThat(shop.rows("items")).hasSize(2);
   }
 
-  /** The trigger fires when the statement has ended. */
+  /** The capture itself runs when the statement has ended. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aStatementThatChangesItsNameFromRowToRowIsRefused(int clerks) throws Exception {
+    attach(ITEMS + "insert into items values (3)");
+    String mixed =
+        "update items set stock = 0 where set_config('unpick.principal', case id when %d then"
+            + " 'clerk' else 'bot' end, true) <> ''";
+    assertThatThrownBy(() -> shop.as("pool", mixed.formatted(clerks)))
+        .hasMessageContaining("under another name");
+  }
+
   @Test
-  void soIsOneWhoseStatementChangesItsNameFromRowToRow() throws Exception {
-    attach(ITEMS);
-    shop.as(
-        "pool",
-        "update items set stock = 0 where set_config('unpick.principal', case id when 1 then"
-            + " 'clerk' else 'bot' end, true) <> ''");
-    shop.revoke("bot");
-    var rows = shop.rows("items");
-    KnownBug.stillBreaks(() -> assertThat(rows).contains("(1,2.50,0,tea)"));
+  void alsoIfThePoolIsNamedLater_andFunctionsAreNotPublic() throws Exception {
+    String url = server.newDatabase();
+    shop =
+        new Shop(url, ITEMS + "alter default privileges revoke execute on functions from public");
+    install("shop", "--db", url, "--no-pool", "pool");
+    install("shop", "--db", url, "--pool", "clerk");
+    shop.as("clerk", SALE);
+    String mixed =
+        "update items set stock = 0 where set_config('unpick.principal', note, true) <> ''";
+    assertThatThrownBy(() -> shop.as("clerk", mixed)).hasMessageContaining("under another name");
   }
 }

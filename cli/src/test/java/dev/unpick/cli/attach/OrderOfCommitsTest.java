@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.lab.attach.ShopSql;
 import dev.unpick.testsupport.KnownBug;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OrderOfCommitsTest extends WithRules {
   private static final String CORRECTION = "update items set pence = 120 where sku = 'tea'";
 
+  private static final String REPLICAS_CORRECTION =
+      "set local session_replication_role = replica;" + CORRECTION;
   private static final String READER =
       "insert into orders values ('a', 'a');"
           + "insert into lines select 'a', 0, sku, 2, pence from items where sku = 'tea';"
@@ -29,10 +32,7 @@ class OrderOfCommitsTest extends WithRules {
       })
   void anOrderBehindAnOpenCorrectionMetTheAgentsPrice(String correction) throws Exception {
     orderBehind(correction, "");
-    shop.revoke("bot");
-    keepAll();
-    assertThat(total("a")).isEqualTo("200");
-    assertThat(paid()).isEqualTo(Map.of("a", 200L));
+    assertThatTheOrderIsRepaired();
   }
 
   /** Such corrections can take no turn at their commits. */
@@ -63,14 +63,56 @@ class OrderOfCommitsTest extends WithRules {
   }
 
   /** Its snapshot is too old to say who is still open. */
+  @ParameterizedTest
+  @ValueSource(strings = {"repeatable read", "serializable"})
+  void soDidARepeatableReadBehindAReplica(String level) throws Exception {
+    orderBehind(REPLICAS_CORRECTION, "set transaction isolation level " + level + ";");
+    assertThatTheOrderIsRepaired();
+  }
+
   @Test
-  void soDidARepeatableReadBehindAReplica() throws Exception {
-    orderBehind(
-        "set local session_replication_role = replica;" + CORRECTION,
-        "set transaction isolation level repeatable read;");
+  void alsoIfTheReplicaBeganAfterIt() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    shop.as("clerk", "begin isolation level repeatable read", "insert into items values (1, 1, 1)");
+    shop.as("test", "begin", REPLICAS_CORRECTION);
+    shop.as("clerk", READER, "commit");
+    shop.as("test", "commit");
+    assertThatTheOrderIsRepaired();
+  }
+
+  /** It has taken its turn, as one has that waits for its commit's flush. */
+  @ParameterizedTest
+  @ValueSource(strings = {"read committed", "repeatable read"})
+  void soDidOneBehindAPreparedCorrection(String level) throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    shop.as("clerk", "begin", CORRECTION, "prepare transaction 'fix'");
+    run("web", "set transaction isolation level " + level + ";" + READER);
+    shop.as("clerk", "commit prepared 'fix'");
+    assertThatTheOrderIsRepaired();
+  }
+
+  /** Without a turn, nothing records who was open. */
+  @Test
+  void soDidOneThatWroteNoTableWhichARuleJoins() throws Exception {
+    open(ShopSql.SCHEMA + CATALOGUE, "derive: {lines.pence: items.pence}");
+    shop.as("bot", BAD_TEA);
+    shop.as("test", "begin", REPLICAS_CORRECTION);
+    run("web", READER);
+    shop.as("test", "commit");
     shop.revoke("bot");
     assertThat(listed("items")).anyMatch(it -> it.contains("lines.pence of a"));
-    KnownBug.stillBreaks(() -> assertThat(total("a")).isEqualTo("200"));
+    List<String> prices = shop.admin.texts("select pence from lines");
+    KnownBug.stillBreaks(() -> assertThat(prices).containsExactly("100"));
+  }
+
+  private void assertThatTheOrderIsRepaired() throws Exception {
+    shop.settle();
+    shop.revoke("bot");
+    keepAll();
+    assertThat(total("a")).isEqualTo("200");
+    assertThat(paid()).isEqualTo(Map.of("a", 200L));
   }
 
   private void orderBehind(String correction, String isolation) throws Exception {
