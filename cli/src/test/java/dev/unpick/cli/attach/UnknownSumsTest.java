@@ -196,6 +196,16 @@ final class UnknownSumsTest extends WithRules {
     assertThat(total("o1")).isEqualTo("400");
   }
 
+  @Test
+  void aPlainSumCountsIfTheRowsThatUnpickHasGiveIt() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    run("web", order("a", "tea", "jam"));
+    run("clerk", "set transaction isolation level serializable;" + ShopSql.oneMore("a"));
+    shop.revoke("bot");
+    assertThat(total("a")).isEqualTo("250");
+  }
+
   /** Its witness reads nothing, since that could make a transaction fail. */
   @Test
   void aSerializableSumOfOldRowsIsRepaired() throws Exception {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Exact arithmetic on columns, with SQL's nulls.
  *
- * @param table of a column, or the one whose rows a sum is over
+ * @param table of a column
  * @param text a number, or a column's name
  */
 public record Expression(
@@ -64,7 +64,8 @@ public record Expression(
   public boolean isPlainSum() {
     List<Expression> sums = operands().stream().filter(Expression::hasSum).toList();
     return switch (op) {
-      case SUM -> columns().allMatch(it -> Objects.equals(it.table, table));
+      // A sum names at least one column of its children.
+      case SUM -> columns().map(Expression::table).distinct().count() == 1;
       case ADD, SUBTRACT -> sums.size() == 1 && sums.getFirst().isPlainSum();
       case COALESCE -> sums.size() == 1 && operands().getFirst().isPlainSum();
       case NUMBER, COLUMN, MULTIPLY, ROUND -> false;
