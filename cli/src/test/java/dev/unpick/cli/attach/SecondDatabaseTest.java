@@ -104,7 +104,7 @@ class SecondDatabaseTest extends OnPostgres {
       List<String> damaged = shop.rows("t");
       shop.revoke("bot");
 
-      assertThat(shop.refusals()).as(story).isEmpty();
+      confirmThatNothingWasABackfill(story);
       Set<String> asked = rowsInQuestion();
       String query = "select t::text from t where id <> all (?::int[]) order by 1";
       assertThat(shop.admin.texts(query, asked))
@@ -113,9 +113,22 @@ class SecondDatabaseTest extends OnPostgres {
       assertThat(asked).hasSizeLessThan(rows / 2);
 
       shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+      confirmThatNothingWasABackfill(story);
       assertThat(shop.rows("t")).as(story).isEqualTo(damaged);
       assertThat(shop.faults()).isEmpty();
     }
+  }
+
+  /** No undo may be refused for any other reason, or twice. */
+  private void confirmThatNothingWasABackfill(String story) throws SQLException {
+    if (!shop.refusals().isEmpty()) {
+      assertThat(story).contains("alter table t add");
+      assertThat(shop.refusals()).as(story).allMatch(it -> it.contains("such as a backfill"));
+      for (var refusal : shop.asked("refused")) {
+        shop.decide("send", refusal, "");
+      }
+    }
+    assertThat(shop.refusals()).as(story).isEmpty();
   }
 
   /** Returns the statements. One that met no row was not recorded, so the judge leaves it out. */
