@@ -290,7 +290,10 @@ final class Site implements AutoCloseable {
   }
 
   private synchronized void stop() {
-    processes.forEach(process -> process.destroyForcibly().onExit().join());
+    // For one that ended long ago, onExit would wait for whichever process has its id by now.
+    processes.stream()
+        .filter(Process::isAlive)
+        .forEach(process -> process.destroyForcibly().onExit().join());
     if (client != null) {
       client.close();
     }
