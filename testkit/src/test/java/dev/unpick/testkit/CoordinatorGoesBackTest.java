@@ -482,6 +482,22 @@ final class CoordinatorGoesBackTest {
         .containsExactly("unknown-author 1");
   }
 
+  @Test
+  void alsoIfAnotherOrderHasTakenTheLostRepairsNumber() {
+    Position sale = new Archive(shop.till.store()).actions(0, 1).getFirst().position();
+    unpick.amend(Amendment.undo(new ActionId(shop.till.number(), sale)));
+    unpick.cluster().partitions().forEach(partition -> partition.stop(0));
+    unpick.cluster().network().dropAll();
+    resume();
+    RepairView namesake = unpick.startRevoking("second");
+    unpick.cluster().partitions().forEach(Group::start);
+    unpick.finish(namesake);
+
+    assertThat(unpick.revoke("deputy").questions())
+        .map(it -> it.kind().toString())
+        .containsExactly("unknown-author");
+  }
+
   private void resume() {
     shop.coordinator.goBackTo(point);
     shop.coordinator.start();

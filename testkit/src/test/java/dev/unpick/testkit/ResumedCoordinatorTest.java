@@ -128,6 +128,22 @@ final class ResumedCoordinatorTest {
   }
 
   @Test
+  void anOperatorWhomItKnowsCanSignOnMeanwhile() {
+    assertThat(problemOf(signOn("ann"))).isNull();
+    point = shop.coordinator.point();
+    shop.ledger.stop(0);
+
+    resume();
+
+    assertThat(problemOf(signOn("ann"))).isNull();
+    assertThat(problemOf(signOn("bob"))).isEqualTo(Problem.UNAVAILABLE);
+  }
+
+  private static Command signOn(String name) {
+    return new AuditCommand.NameAccount(name, "issuer", "key", List.of(), List.of(), name);
+  }
+
+  @Test
   void aRevocationBlocksAtOnce_andTakesNoLostNumber_thoughNoTwoAreUpTogether() {
     shop.till.stop(0);
     RepairView lost = unpick.startRevoking("idler");

@@ -34,7 +34,7 @@ public final class StatusCommand extends ConnectedCommand {
   private static final Duration HANDOVER = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(100);
 
-  /** The open repairs are null if the coordinator has no leader to tell them. */
+  /** The open repairs are null if the coordinator cannot tell them. */
   record Health(
       String cluster,
       boolean healthy,
@@ -79,11 +79,14 @@ public final class StatusCommand extends ConnectedCommand {
     if (upgrade != null) {
       terminal.say(upgrade.text());
     }
-    List<RepairView> open =
-        status.groups().get(Catalog.COORDINATOR).leader() == null
-            ? null
-            : openRepairs(terminal, connection);
     Backlogs backlogs = connection.inspector().backlogs();
+    ClusterStatus.Group coordinator = status.groups().get(Catalog.COORDINATOR);
+    boolean isLed = coordinator.leader() != null;
+    boolean answers = isLed && !backlogs.unavailable().contains(coordinator.name());
+    if (isLed && !answers) {
+      terminal.say("The coordinator does not answer. After a resume it waits for every partition.");
+    }
+    List<RepairView> open = answers ? openRepairs(terminal, connection) : null;
     if (backlogs.partitions().stream().anyMatch(it -> it.decisions().count() > 0)) {
       terminal.say("Decisions are open: see `unpick decision list`.");
     }
@@ -96,6 +99,7 @@ public final class StatusCommand extends ConnectedCommand {
         up == status.nodes().size()
             && troubled.isEmpty()
             && status.allLed()
+            && answers
             && backlogs.troubles().isEmpty()
             && status.groups().stream().allMatch(group -> group.troubles().isEmpty()),
         status.nodes(),

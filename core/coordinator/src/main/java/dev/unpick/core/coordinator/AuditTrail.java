@@ -104,6 +104,10 @@ final class AuditTrail {
     return Objects.requireNonNullElse(verifications.get(repair), List.<Long>of()).stream();
   }
 
+  long size() {
+    return count.get();
+  }
+
   /** It holds one entry at a time. */
   void forEach(Consumer<AuditEntry> visitor) {
     for (long number = 1; number <= count.get(); number++) {

@@ -112,7 +112,7 @@ final class LostOrders {
       if (repair.id <= footing.obeyed().mark()) {
         repair.mayHaveRunBefore = true;
         if (!theirs.openRepairs().contains(repair.id)) {
-          noted.add(repair.id); // It has ended there, or another with its number has.
+          note(repair); // It has ended there, or another with its number has.
         }
         repairStore.save(repair);
       }

@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.model.api.AuditCommand;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
@@ -181,12 +182,24 @@ final class Rebuilding implements Machine {
               save(order, now);
               throw RollCall.notYet(catalog, unheard, EarlyBlocks.SAVED);
             }
+            case AuditCommand.NameAccount naming -> nameOfKnown(naming, now);
             default -> throw RollCall.notYet(catalog, unheard, FirstAnswers.WAIT.act());
           };
     } catch (Refusal e) {
       reply = e.refusal();
     }
     post.respond(ticket, reply);
+  }
+
+  /** An operator must sign on to revoke. A name never changes, but a new one may have been taken. */
+  private Reply nameOfKnown(AuditCommand.NameAccount naming, long now) {
+    var trail = new AuditTrail(books());
+    long entries = trail.size();
+    Reply named = trail.submit(naming, now);
+    if (trail.size() > entries) {
+      throw RollCall.notYet(catalog, unheard, "Until then nobody can sign on for the first time");
+    }
+    return named;
   }
 
   /** The coordinator checks it again, with the books that it then has. */
