@@ -11,7 +11,7 @@ The coordinator obeyed a revoked operator (N4102), gave a lost repair's number a
 | Option | |
 |---|---|
 | More cases | Each release that did so had more such bugs than the one before |
-| Copy each batch of the coordinator's books to partitions before anybody hears of it, and read the copies back | The right end: a resume is then only a failover. With the copies put back by hand, 184 of 184 random sequences of orders ended as after a failover. The resume of 0.7.0 differed in 129, and in 27 in its values. A tiny repair makes 8 such pages, of 8 KB. It is about 600 lines, and **is not built** |
+| Copy each batch of the coordinator's books to partitions before anybody hears of it, and read the copies back | The right end: a resume is then only a failover. With the copies put back by hand, 184 of 184 random sequences of orders ended as after a failover. The resume of 0.7.0 differed in 129, and in 27 in its values. A tiny repair makes 8 such pages, of 8 KB. It was [built later](pages.md), and the roll call now follows it |
 | Let repair numbers jump at a resume | Listings and restores walk dense numbers, and it does nothing for revoked authors |
 | **Hear every partition before acting** | Chosen. The copies need it too |
 
@@ -73,6 +73,8 @@ After a resume, repairs and orders wait until every partition has been up once. 
 Every repair that was approved at the resume needs another approval for its outside effects. Nothing changes for live writes, or while no roll call is open.
 
 ## What is left
+
+[Pages](pages.md) have since closed these for a resume that gets all of them back.
 
 - A loss that nobody announces, as from a disk's snapshot with no backup, opens the roll call only at the first report that shows it. `LostOrders` keeps its cases for the orders before that, and their tests now lose the log so.
 - A repair of verdicts whose whole record is lost, and which had published only a part, cannot be finished. It is shown as `done` with the order `lost`, or as `discarded` if it was one decision. The question says to give it again.
