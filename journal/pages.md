@@ -22,7 +22,7 @@ A coordinator that is resumed from a replica that lags has lost the end of its *
 | The design had | It is | Because |
 |---|---|---|
 | Every directive waits for two copies | A keeper gets its directive in the same message as the page | It commits both together. With up to three partitions no directive waits at all |
-| Every answer waits | Only answers to orders do | A read confirms nothing. Making reads wait, for 250 ms at most, only made them slower under load, and moved 7 tests' timing |
+| Every answer waits | Only answers to orders do | A read confirms nothing. It may show an order that is then lost unconfirmed. Making reads wait too was tried, and needed a second queue with a timeout |
 | Moves stay out of pages | They are in | They name the payments of a repair that a partition has lost (K128) |
 | Webhooks stay out | Their additions are in, without the secret | A removed webhook then stays removed, and a lost one is named |
 | A page is a batch | A large value is written as its difference from the last | One small repair of 10,000 partitions sent 7.2 MB of pages, and now sends 1.5 MB |
@@ -32,7 +32,7 @@ A coordinator that is resumed from a replica that lags has lost the end of its *
 
 ### When no partition is up
 
-At first such an order was stored, and answered `unavailable`. Then every confirmed order would outlast a resume. But an agent could not be revoked in an outage of a cluster's only service, and over 20 tests that do just that failed.
+At first such an order was stored, and answered `unavailable`. Then every confirmed order would outlast a resume. But an agent could not be revoked in an outage of a cluster's only service, and some 20 tests that give orders while every partition is down failed.
 So after 0.6 s of silence from all, orders are confirmed without a copy. No partition can know of those, and so every resume still raises `history-lost`. Its note says whether the books are otherwise whole.
 
 If a partition was resumed too, it may have had the only copy of the last page. Nothing can prove that it had not, so open repairs' approvals then end, as they did before.
@@ -98,7 +98,7 @@ The plan was to replace the guessing with one blunt rule: a repair is done if a 
 - It cannot tell a repair that was stopped there from one with the same number that was ordered here. It must drop a confirmed order, or overrule a stop.
 - If no plan is published again, one that was cut short stays published in part (N4105, N4110).
 
-So only what the log's marks had made needless went: the guesses about how a repair had ended. `LostOrders` fell from 370 lines to 333, where the plan was about 120. About 1,500 came, with their comments.
+So only what the log's marks had made needless went: the guesses about how a repair had ended. `LostOrders` fell from 370 lines to 333, where the plan was about 120. About 2,000 came, with their imports and comments.
 A lone decision has no such mark. After a gap, one that waits for its turn can be stopped and shown as discarded, though the lost history had published it.
 
 ## What is left

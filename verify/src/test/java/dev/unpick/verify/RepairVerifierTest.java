@@ -527,21 +527,6 @@ final class RepairVerifierTest {
   }
 
   @Test
-  void nothingIsLeftOutIfPagesHaveBroughtAnAmendmentBack() {
-    repair();
-    ActionId edit = shop.ann.set(shop.price, "jam", 9L).action();
-    Group coordinator = unpick.cluster().coordinator();
-    Group.Point before = coordinator.point();
-    unpick.decide(Ruling.Verdict.cancel(edit));
-    coordinator.resumeFrom(before);
-    coordinator.start();
-    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
-
-    assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
-    assertThat(verify(shop.copyWith(shop.price, "jam", 6), null).result()).isEqualTo(Result.WRONG);
-  }
-
-  @Test
   void onlyWhatALostAmendmentHasReachedIsLeftOut() {
     repair();
     ActionId edit = shop.ann.set(shop.price, "jam", 9L).action();

@@ -1,6 +1,5 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.model.api.AuditCommand;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
@@ -21,6 +20,7 @@ import dev.unpick.core.state.StateTable;
 import dev.unpick.core.state.TopologyStore;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.ReadSetCommand;
@@ -191,7 +191,9 @@ final class Rebuilding implements Machine {
     post.respond(ticket, reply);
   }
 
-  /** An operator must sign on to revoke. A name never changes, but a new one may have been taken. */
+  /**
+   * An operator must sign on to revoke. A name never changes, but a new one may have been taken.
+   */
   private Reply nameOfKnown(AuditCommand.NameAccount naming, long now) {
     var trail = new AuditTrail(books());
     long entries = trail.size();
