@@ -163,7 +163,7 @@ class MirrorRestoreTest extends MirrorFixture {
     test.as("ann").delete(EXCLUDED, "lost");
     test.as("ann").insert(EXCLUDED, "new", Map.of());
     test.as("ann").insert(SECRET, "other", Map.of());
-    laterBy++;
+    laterBy = 1;
 
     try (var threads = Executors.newSingleThreadExecutor()) {
       var following = threads.submit(() -> mirror(false));
