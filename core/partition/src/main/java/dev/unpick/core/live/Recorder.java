@@ -271,7 +271,7 @@ final class Recorder {
       if (!ruled.sends().isEmpty()) {
         task = entry.again() != null ? task.onceMore() : task;
         task = mayBeWithdrawn() ? task.belated() : task;
-        task = task.in(parts.erased().eraOfTransaction(entry, ruled.sentValues(), now));
+        task = task.in(parts.erased().eras().ofTransaction(entry, ruled.sentValues(), now));
       }
       return run(task, entry.micros(), reader, now);
     }

@@ -365,7 +365,7 @@ public final class Reported {
             search == null
                 ? null
                 : EarlierRows.find(search, sync.journal(), parts.staging().store()),
-            parts.erased().heardOfAll(now)));
+            parts.erased().eras().heardOfAll(now)));
   }
 
   /** Only an adapter's feeder erases. Commands that merely ask must not count as given an order. */
@@ -376,7 +376,7 @@ public final class Reported {
   }
 
   private Synced.@Nullable Erasing erasing() {
-    Long stamp = parts.erased().firstUnfinished();
+    Long stamp = parts.erased().progress().firstUnfinished();
     if (stamp == null) {
       return null;
     }

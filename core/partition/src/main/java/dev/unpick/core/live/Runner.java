@@ -186,7 +186,10 @@ public final class Runner {
     Position cause = task.origin.cause();
     boolean isDated =
         task.era.isRecorded() && task.origin instanceof Origin.Request it && it.isReported();
-    Era era = cause != null ? task.era.orThatOf(cause) : isDated ? task.era : parts.erased().era();
+    Era era =
+        cause != null
+            ? task.era.orThatOf(cause)
+            : isDated ? task.era : parts.erased().eras().current();
     if (parts.erased().holdsUp(task.key, era) && !(task.program instanceof Program.Erase)) {
       return new Refused(Problem.UNAVAILABLE, "Its key is being erased. Try again");
     }

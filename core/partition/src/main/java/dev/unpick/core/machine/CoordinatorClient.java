@@ -246,7 +246,7 @@ final class CoordinatorClient {
       reportAgain();
       return;
     }
-    parts.erased().witness(mandate);
+    parts.erased().eras().witness(mandate);
     if (!directive.version().replaces(obeyed.get()) || directive.leader() != recovery.tenure()) {
       return;
     }
@@ -358,7 +358,7 @@ final class CoordinatorClient {
 
   private void directed(long now) {
     gossip.directed(now);
-    parts.erased().directed(now);
+    parts.erased().eras().directed(now);
     parts.bars().lift();
   }
 
@@ -451,9 +451,9 @@ final class CoordinatorClient {
             parts.loss().foundAt(),
             parts.loss().get(),
             parts.loss().left(),
-            parts.erased().taken(),
-            parts.erased().cleared(),
-            parts.erased().witnessed());
+            parts.erased().eras().taken(),
+            parts.erased().progress().cleared(),
+            parts.erased().eras().witnessed());
     sender.send(report, footing, now);
   }
 }

@@ -464,7 +464,7 @@ public final class Partition implements Machine, OutboxHost, Repairs.Host {
 
   @Override
   public long lastErasure() {
-    return parts.erased().era().heard();
+    return parts.erased().eras().current().heard();
   }
 
   @Override

@@ -12,7 +12,6 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.ErasureCommand.Part;
-import dev.unpick.model.api.ErasureCommand.Progress;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.attach.RowName;
@@ -30,7 +29,6 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,15 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class ErasedKeys {
   private static final int MARKS_PER_TICK = 1024;
 
-  /** After a pause or a cut, what arrives first may have been sent before an order. */
-  private static final long STALE_NEWS_MICROS = 2_000_000;
-
   private final boolean isAttached;
-
-  /** For work on a key at a clock value: the last whose expiry its traces wait for. */
-  private final LongUnaryOperator tracesUntil;
-
-  private final BooleanSupplier mayHaveLostOrders;
 
   private final StateTable<String, ErasureMark> marks;
 
@@ -57,19 +47,8 @@ public final class ErasedKeys {
   private final StateTable<String, Boolean> queue;
 
   private final UnnamedErasures unnamed;
-
-  /** Kept for ever, so that no order is carried out twice. */
-  private final StateTable<Long, Progress> progress;
-
-  /** The stamps of the orders that have not been cleared. */
-  private final Register<List<Long>> live;
-
-  /** Those of them whose keys an open epoch may have in its blocks. */
-  private final Register<List<Long>> exposed;
-
-  private final Register<Long> taken;
-  private final Register<Long> cleared;
-  private final Register<Long> witnessed;
+  private final ErasureProgress progress;
+  private final Eras eras;
 
   /** Each replica watches it in its store. */
   private final Register<Long> purges;
@@ -77,8 +56,6 @@ public final class ErasedKeys {
   /** As the coordinator last said, or null if this leader has not heard. */
   private @Nullable Long repeatableFrom;
 
-  private long directedAt;
-  private long inTouchFrom;
   private boolean hasQueue;
   private List<Long> clearing = List.of();
   private byte @Nullable [] clearingFrom;
@@ -93,8 +70,6 @@ public final class ErasedKeys {
       boolean isAttached,
       LongUnaryOperator tracesUntil,
       BooleanSupplier mayHaveLostOrders) {
-    this.mayHaveLostOrders = mayHaveLostOrders;
-    this.tracesUntil = tracesUntil;
     this.isAttached = isAttached;
     marks =
         staging.table(Spaces.META, Tables.Meta.ERASED_KEYS, ErasedKeys::keyOf, ErasureMark.CODEC);
@@ -102,18 +77,10 @@ public final class ErasedKeys {
         staging.table(
             Spaces.META, Tables.Meta.ERASURE_QUEUE, ErasedKeys::keyOf, Timelines.NO_VALUE);
     unnamed = new UnnamedErasures(staging);
-    progress = byStamp(staging, Tables.Meta.ERASURE_PROGRESS, Progress.class);
-    live = staging.register(Spaces.META, Tables.Meta.ERASURES_LIVE, Codec.NUMBERS, List.of());
-    exposed = staging.register(Spaces.META, Tables.Meta.ERASURES_EXPOSED, Codec.NUMBERS, List.of());
-    taken = staging.register(Spaces.META, Tables.Meta.ERASURES_TAKEN, Codec.NUMBER, 0L);
-    cleared = staging.register(Spaces.META, Tables.Meta.ERASURES_CLEARED, Codec.NUMBER, 0L);
-    witnessed = staging.register(Spaces.META, Tables.Meta.ERASURES_HEARD, Codec.NUMBER, 0L);
+    progress = new ErasureProgress(staging, tracesUntil);
+    eras = new Eras(staging, unnamed, mayHaveLostOrders);
     purges = staging.register(Spaces.META, Tables.Meta.PURGES, Codec.NUMBER, 0L);
     hasQueue = any();
-  }
-
-  private static <V> StateTable<Long, V> byStamp(Staging staging, char tag, Class<V> type) {
-    return staging.table(Spaces.META, tag, stamp -> Keys.of(stamp.longValue()), Codec.json(type));
   }
 
   private static byte[] keyOf(String name) {
@@ -121,38 +88,15 @@ public final class ErasedKeys {
   }
 
   public boolean any() {
-    return !live.get().isEmpty();
+    return !progress.live().isEmpty();
   }
 
-  /** The stamp of the last order that it was shown, or 0. */
-  public long taken() {
-    return taken.get();
+  public Eras eras() {
+    return eras;
   }
 
-  public long cleared() {
-    return cleared.get();
-  }
-
-  /** The latest stamp that it has heard of, whoever the order was for. */
-  public long witnessed() {
-    return witnessed.get();
-  }
-
-  /** Call it only once the coordinator has seen the last, in case it has lost that one. */
-  public void witness(Lineage.Mandate mandate) {
-    // A mandate that answers a report from before a loss may leave out an order for this partition.
-    if (mandate.lastErasure() > witnessed.get() && mandate.erasureAfter() == taken.get()) {
-      witnessed.set(mandate.lastErasure());
-    }
-  }
-
-  public List<Long> live() {
-    return live.get();
-  }
-
-  /** Null if it has not taken that order. */
-  public @Nullable Progress progress(long stamp) {
-    return progress.get(stamp);
+  public ErasureProgress progress() {
+    return progress;
   }
 
   /** Takes what a mandate has for it. Returns whether there may be more orders. */
@@ -160,24 +104,23 @@ public final class ErasedKeys {
     if (mandate.purges() > purges.get()) {
       purges.set(mandate.purges());
     }
-    if (mandate.erasure() != null && mandate.erasureAfter() == taken.get()) {
+    if (mandate.erasure() != null && mandate.erasureAfter() == eras.taken()) {
       take(mandate.erasure(), lossFoundAt);
     }
     repeatableFrom = mandate.firstErasure() == 0 ? Long.MAX_VALUE : mandate.firstErasure();
     // After a loss, the coordinator may not yet know which orders this partition is left with.
-    return mandate.erasure() != null || (lossFoundAt != 0 && mandate.erasureAfter() != taken.get());
+    return mandate.erasure() != null
+        || (lossFoundAt != 0 && mandate.erasureAfter() != eras.taken());
   }
 
   /** A part with tables waits for the database, which then {@linkplain #name names} its rows. */
   private void take(Part part, long lossFoundAt) {
     long stamp = part.stamp();
-    taken.set(stamp);
-    if (progress.get(stamp) != null) {
+    eras.take(stamp);
+    if (progress.of(stamp) != null) {
       return;
     }
-    live.set(plus(live.get(), stamp));
-    progress.put(
-        stamp, new Progress(stamp, isAttached ? 1 : part.keys().size(), 0, 0, 0, 0, List.of()));
+    progress.begin(stamp, isAttached ? 1 : part.keys().size());
     if (isAttached) {
       unnamed.add(part);
     } else {
@@ -194,14 +137,6 @@ public final class ErasedKeys {
     return repeatableFrom;
   }
 
-  /** The stamp of the first order that has rows left to delete. */
-  public @Nullable Long firstUnfinished() {
-    return live.get().stream()
-        .filter(stamp -> requireNonNull(progress.get(stamp)).left() > 0)
-        .findFirst()
-        .orElse(null);
-  }
-
   /**
    * An attached database has deleted an order's rows, and gives the next of their names. Returns
    * false for a repeat.
@@ -211,24 +146,13 @@ public final class ErasedKeys {
     if (!unnamed.take(page)) {
       return false;
     }
-    int count = page.names().size();
     var heirs = new HashMap<RowName, Heir>();
     for (Sync.Heir heir : Objects.requireNonNullElse(page.heirs(), List.<Sync.Heir>of())) {
       heirs.put(heir.row(), new Heir(Heir.State.STANDS, heir.number()));
     }
     page.names()
         .forEach(row -> mark(nameOf(row), stamp, false, heirs.getOrDefault(row, Heir.NONE)));
-    update(
-        stamp,
-        it ->
-            new Progress(
-                stamp,
-                it.left() + (count == 0 ? -1 : count),
-                page.rows(),
-                page.rowless(),
-                Math.max(now, it.lastCopy()),
-                0,
-                page.refusals()));
+    progress.named(page, now);
     return true;
   }
 
@@ -295,72 +219,18 @@ public final class ErasedKeys {
     return hasQueue && queue.get(RowRef.partitionKey(rowKey)) != null;
   }
 
-  /** The coordinator has spoken, and has no order for this partition that it lacks. */
-  public void directed(long now) {
-    if (directedAt != 0 && Math.abs(now - directedAt) > Lineage.IN_TOUCH_MICROS) {
-      inTouchFrom = now + STALE_NEWS_MICROS;
-    }
-    directedAt = now;
-  }
-
-  /** The era of a request that runs here now. {@link #placed} completes it. */
-  public Era era() {
-    return Era.after(heard());
-  }
-
-  private Era eraOf(Action request) {
-    return new Era(
-        heard(),
-        isInTouch(request.wallMicros()) ? 0 : request.position().clock(),
-        any() && marks.get(request.key()) != null);
-  }
-
-  /**
-   * The era of a database's transaction that is recorded now. It is before each order that still
-   * waits for the database, of which only those for the keys that it sends are listed. One that is
-   * read again keeps its first era.
-   */
-  public Era eraOfTransaction(Sync.Entry entry, Stream<String> sent, long now) {
-    List<Long> pending = unnamed.naming(sent);
-    if (entry.heard() != null && entry.heard() <= heard()) {
-      return new Era(entry.heard(), 0, false, pending);
-    }
-    return new Era(heard(), isInTouch(now) ? 0 : Math.min(entry.micros(), now), false, pending);
-  }
-
-  /** The stamp of the last order, or null if a later one may have been given unheard. */
-  public @Nullable Long heardOfAll(long now) {
-    return isInTouch(now) ? heard() : null;
-  }
-
-  private boolean isInTouch(long now) {
-    return Math.abs(now - directedAt) <= Lineage.IN_TOUCH_MICROS && now >= inTouchFrom;
-  }
-
-  private long heard() {
-    return Math.max(Era.FIRST.heard(), Math.max(taken.get(), witnessed.get()));
-  }
-
   /**
    * Whether an action has to wait, since an order that came before its request may yet delete what
    * it would write.
    */
   public boolean holdsUp(String key, Era era) {
-    if (awaitsOrderOf(era)) {
+    if (eras.awaitsOrderOf(era)) {
       return true;
     }
     ErasureMark mark = isQueued(key) ? marks.get(RowRef.partitionKey(key)) : null;
     return mark != null
         && !era.precedes(
             mark.stamps().get(Math.min(mark.served(), mark.stamps().size() - 1)), Position.END);
-  }
-
-  /**
-   * An order that has not arrived here holds up only an erased key's new requests, unless this
-   * partition may have carried it out in a history that it has lost.
-   */
-  public boolean awaitsOrderOf(Era era) {
-    return era.heard() > heard() && (era.reusesKey() || mayHaveLostOrders.getAsBoolean());
   }
 
   public boolean isMarked(String key) {
@@ -413,7 +283,6 @@ public final class ErasedKeys {
 
   /** An erasure has deleted some of a name's rows, or the last. */
   public void erased(String name, Action erasure, boolean isLast, boolean amidRepair) {
-    long keptUntil = tracesUntil.applyAsLong(erasure.position().clock());
     ErasureMark old = requireNonNull(marks.get(name));
     if (isLast) {
       queue.put(name, null);
@@ -427,25 +296,16 @@ public final class ErasedKeys {
     int rows = isAttached ? 0 : erasure.run().writes().size();
     for (long stamp : old.stamps()) {
       boolean ends = isLast && old.stamps().indexOf(stamp) >= old.served();
-      update(
+      progress.deleted(
           stamp,
-          it ->
-              new Progress(
-                  stamp,
-                  it.left() - (ends ? 1 : 0),
-                  it.rows() + (stamp == old.stamps().getLast() ? rows : 0),
-                  it.rowless() + (ends && rows == 0 && !isAttached ? 1 : 0),
-                  keptUntil,
-                  0,
-                  it.notes()));
+          erasure.position().clock(),
+          ends ? 1 : 0,
+          stamp == old.stamps().getLast() ? rows : 0,
+          ends && rows == 0 && !isAttached ? 1 : 0);
     }
     if (amidRepair) {
-      expose(old.stamps());
+      progress.expose(old.stamps());
     }
-  }
-
-  private void update(long stamp, UnaryOperator<Progress> change) {
-    progress.put(stamp, change.apply(requireNonNull(progress.get(stamp))));
   }
 
   /**
@@ -459,7 +319,7 @@ public final class ErasedKeys {
     }
     if (action.origin().cause() == null) {
       // A database's transaction has run before its position here, and comes with its era.
-      return isAttached ? action : action.in(eraOf(action));
+      return isAttached ? action : action.in(eras.of(action, isMarked(action.key())));
     }
     ErasureMark mark = any() ? marks.get(action.key()) : null;
     if (mark == null || mark.served() == 0) {
@@ -475,7 +335,7 @@ public final class ErasedKeys {
         action.key(),
         new ErasureMark(
             mark.stamps(), mark.served(), mark.erasures(), mark.repeated(), last, mark.heir()));
-    mark.stamps().forEach(stamp -> keptUntil(stamp, last.clock()));
+    mark.stamps().forEach(stamp -> progress.keptUntil(stamp, last.clock()));
     return action.asErased();
   }
 
@@ -505,7 +365,7 @@ public final class ErasedKeys {
 
   /** Whether an attached database's transaction may have touched a row that is erased. */
   public boolean mayHaveRowsOf(Position transaction) {
-    return isAttached && live.get().stream().anyMatch(it -> transaction.clock() <= lastCopyOf(it));
+    return isAttached && !progress.withCopiesFrom(transaction.clock()).isEmpty();
   }
 
   /** Whether the action at a position is erased, which one that came late is too. */
@@ -525,7 +385,7 @@ public final class ErasedKeys {
   /** A repair has drafted a key's actions from a position on. Returns the erasures after that. */
   public List<Position> drafted(String key, Position from) {
     if (isAttached && any()) {
-      expose(live.get().stream().filter(it -> from.clock() <= lastCopyOf(it)).toList());
+      progress.expose(progress.withCopiesFrom(from.clock()));
     }
     ErasureMark mark = any() ? marks.get(key) : null;
     if (mark == null) {
@@ -533,44 +393,9 @@ public final class ErasedKeys {
     }
     List<Position> later = mark.erasures().stream().filter(from::isBefore).toList();
     if (!later.isEmpty() || !mark.lastLate().isBefore(from)) {
-      expose(mark.stamps());
+      progress.expose(mark.stamps());
     }
     return later;
-  }
-
-  private long lastCopyOf(long stamp) {
-    return requireNonNull(progress.get(stamp)).lastCopy();
-  }
-
-  private void expose(List<Long> stamps) {
-    if (!exposed.get().containsAll(stamps)) {
-      exposed.set(Stream.concat(exposed.get().stream(), stamps.stream()).distinct().toList());
-    }
-  }
-
-  /** An epoch has closed, and its blocks expire with the history of this clock value. */
-  public void blocksKept(long keptAt) {
-    exposed.get().forEach(stamp -> keptUntil(stamp, keptAt));
-  }
-
-  private void keptUntil(long stamp, long clock) {
-    update(
-        stamp,
-        it ->
-            new Progress(
-                stamp,
-                it.left(),
-                it.rows(),
-                it.rowless(),
-                Math.max(tracesUntil.applyAsLong(clock), it.lastCopy()),
-                0,
-                it.notes()));
-  }
-
-  public void epochsClosed() {
-    if (!exposed.get().isEmpty()) {
-      exposed.set(List.of());
-    }
   }
 
   /**
@@ -578,11 +403,7 @@ public final class ErasedKeys {
    * there may be more.
    */
   public boolean clear(long sweptBefore, long now) {
-    List<Long> due =
-        live.get().stream()
-            .filter(stamp -> requireNonNull(progress.get(stamp)).left() == 0)
-            .filter(stamp -> lastCopyOf(stamp) < sweptBefore && !exposed.get().contains(stamp))
-            .toList();
+    List<Long> due = progress.dueForClearing(sweptBefore);
     if (due.isEmpty() || !queued(null, 1).isEmpty()) {
       return !due.isEmpty();
     }
@@ -595,26 +416,16 @@ public final class ErasedKeys {
             found -> unmark(Keys.row(Staging.untagged(found.key())).key(), found.value(), due));
     clearing = due;
     if (clearingFrom == null) {
-      for (long stamp : due) {
-        update(
-            stamp,
-            it -> new Progress(stamp, 0, it.rows(), it.rowless(), it.lastCopy(), now, it.notes()));
-      }
-      live.set(without(live.get(), due));
-      cleared.set(cleared.get() + due.size());
+      progress.clear(due, now);
     }
     return clearingFrom != null;
   }
 
   private void unmark(String name, ErasureMark old, List<Long> stamps) {
-    List<Long> rest = without(old.stamps(), stamps);
+    List<Long> rest = old.stamps().stream().filter(it -> !stamps.contains(it)).toList();
     if (rest.size() < old.stamps().size()) {
       marks.put(name, rest.isEmpty() ? null : old.with(rest, rest.size()));
     }
-  }
-
-  private static List<Long> without(List<Long> all, List<Long> some) {
-    return all.stream().filter(it -> !some.contains(it)).toList();
   }
 
   private static <T> List<T> plus(List<T> list, T last) {

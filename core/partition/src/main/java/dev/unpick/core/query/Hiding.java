@@ -101,7 +101,7 @@ final class Hiding {
 
   /** Whether any partition may have erased what was read at a clock value. */
   private boolean mayBeErased(long readAt) {
-    return erased.witnessed() != 0 && readAt < erased.witnessed() + HEARING_MICROS;
+    return erased.eras().witnessed() != 0 && readAt < erased.eras().witnessed() + HEARING_MICROS;
   }
 
   /** Those of this partition's rows that are erased. An answer's row stands for its action. */

@@ -46,7 +46,7 @@ public final class Queries {
       case Query.ShowErased show ->
           new Query.Erased(
               show.stamps().stream()
-                  .map(parts.erased()::progress)
+                  .map(parts.erased().progress()::of)
                   .filter(Objects::nonNull)
                   .toList());
       case Query.ListOwed list ->

@@ -52,10 +52,10 @@ final class Queues {
   }
 
   private static Query.Waiting erasures(ErasedKeys erased, long now) {
-    List<Long> live = erased.live();
+    List<Long> live = erased.progress().live();
     long since =
         live.stream()
-            .filter(stamp -> requireNonNull(erased.progress(stamp)).left() > 0)
+            .filter(stamp -> requireNonNull(erased.progress().of(stamp)).left() > 0)
             .findFirst()
             .orElse(now);
     return new Query.Waiting(

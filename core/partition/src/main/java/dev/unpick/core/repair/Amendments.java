@@ -142,7 +142,7 @@ final class Amendments {
   private void file(Kept kept) {
     if (isLagging(kept)) {
       lagging.add(kept);
-      if (parts.erased().awaitsOrderOf(kept.amendment.era())) {
+      if (parts.erased().eras().awaitsOrderOf(kept.amendment.era())) {
         unheard.add(kept.amendment.era());
       }
     } else if (awaitsErasure(kept)) {
@@ -164,7 +164,7 @@ final class Amendments {
   private boolean isLagging(Kept kept) {
     return !kept.amendment.call().wasSentLive()
         && (parts.calls().receivedFrom(kept.source) < kept.amendment.callPackets()
-            || parts.erased().awaitsOrderOf(kept.amendment.era()));
+            || parts.erased().eras().awaitsOrderOf(kept.amendment.era()));
   }
 
   private boolean awaitsErasure(Kept kept) {
@@ -185,7 +185,7 @@ final class Amendments {
   }
 
   void takeNewsOfErasures() {
-    if (unheard.removeIf(era -> !parts.erased().awaitsOrderOf(era))) {
+    if (unheard.removeIf(era -> !parts.erased().eras().awaitsOrderOf(era))) {
       callsArrived();
     }
   }

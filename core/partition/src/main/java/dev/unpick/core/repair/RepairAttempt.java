@@ -81,7 +81,7 @@ public final class RepairAttempt {
 
   void forecastAgain(List<Position> actions, long now) {
     for (List<Position> some :
-        List.of(actions, own.forecasts.takeRestated(parts.erased().taken()))) {
+        List.of(actions, own.forecasts.takeRestated(parts.erased().eras().taken()))) {
       some.forEach(action -> news |= own.forecasts.again(action, own.drafts, now));
     }
   }
@@ -399,7 +399,7 @@ public final class RepairAttempt {
     // The listing of a kept epoch counts as published, so one with only drafts must go.
     boolean onlyNotes = isApplying() && !own.keys.hasDrafts() && own.redoing.trail().hasNotes();
     if (own.publisher.hasPublished() || onlyNotes) {
-      parts.erased().blocksKept(parts.clock().read());
+      parts.erased().progress().blocksKept(parts.clock().read());
       parts.history().revisions().keep(number, repair(), parts.clock().read());
     } else {
       parts.history().revisions().drop(number);

@@ -165,7 +165,7 @@ public final class Repairs {
   private void close(long epoch) {
     Objects.requireNonNull(open.remove(epoch)).close();
     if (open.isEmpty()) {
-      parts.erased().epochsClosed();
+      parts.erased().progress().epochsClosed();
     }
     epochs.set(List.copyOf(open.keySet()));
   }
