@@ -303,9 +303,16 @@ final class PagesTest {
     Group.Point point = shop.coordinator.point();
     shop.cluster.call(
         shop.coordinator, new WebhookCommand.RemoveWebhook(shop.unpick.author(), "removed"));
-    shop.cluster.call(shop.coordinator, addition(shop, "added"));
+    Command added = addition(shop, "added");
+    shop.cluster.call(shop.coordinator, added);
 
-    shop.resumeFrom(point);
+    shop.coordinator.resumeFrom(point);
+    shop.coordinator.start();
+    while (shop.cluster.call(shop.coordinator, added) instanceof Reply.Refused refusal
+        && refusal.problem() != Problem.CONFLICT) {
+      assertThat(refusal.problem()).isEqualTo(Problem.UNAVAILABLE);
+    }
+    shop.run(1500);
 
     Reply listed = shop.cluster.call(shop.coordinator, new WebhookCommand.ListWebhooks());
     assertThat(((Reply.Subscriptions) listed).all())
@@ -317,7 +324,23 @@ final class PagesTest {
 
   private static Command addition(Shop shop, String name) {
     var endpoint = new WebhookEndpoint(name, "unused", "unused", List.of(), "whsec_" + name);
-    return new WebhookCommand.AddWebhook(shop.unpick.author(), endpoint);
+    return new WebhookCommand.AddWebhook(new Control.Author("olga", "Alerts", name), endpoint);
+  }
+
+  @Test
+  void anEmptyCoordinatorAppliesNoPageFromAfterARestore() {
+    var shop = new Shop(2);
+    shop.unpick.revoke("bot");
+    RestoredBank.markRestored(shop.cluster, shop.cluster.timeline().now());
+    shop.cluster.groups().forEach(Group::start);
+    shop.run(3000);
+    shop.unpick.startRevoking("elf");
+    shop.run(1000);
+
+    shop.resumeFrom(new Group.Point(0, 0));
+
+    assertThat(shop.notes()).anyMatch(it -> it.contains("may have lost what it was told last"));
+    assertThat(shop.countRefusing("elf")).isEqualTo(2);
   }
 
   @Test

@@ -198,7 +198,10 @@ public final class Coordinator implements Machine {
       rollCall.openFor(lastRestore.lineage());
     }
     copying =
-        leads ? new Copying(staging, post, reports, reportValidator.beginTenure(), now) : null;
+        leads
+            ? new Copying(
+                staging, post, reports, reportValidator.beginTenure(), lastRestore.lineage(), now)
+            : null;
     if (copying != null) {
       erasures.endings.placePagesWith(copying::nextPlace);
     }

@@ -61,11 +61,11 @@ final class Copying {
   private long heardAt;
   private long advancedAt;
 
-  Copying(Staging staging, Outputs post, Reports reports, long tenure, long now) {
+  Copying(Staging staging, Outputs post, Reports reports, long tenure, long restore, long now) {
     this.staging = staging;
     this.post = post;
     listening = reports.listening();
-    pages = new UncopiedPages(staging.store(), tenure);
+    pages = new UncopiedPages(staging.store(), tenure, restore);
     keepers = new Keepers(pages, reports.partitions().size());
     heardAt = now;
     advancedAt = now;

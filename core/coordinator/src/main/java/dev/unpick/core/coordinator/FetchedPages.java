@@ -103,7 +103,7 @@ final class FetchedPages {
     if (count > 0) {
       Batch.Put end = last.asPut();
       staging.put(end.space(), end.key(), end.value());
-      puts.forEach((target, value) -> staging.put(target.space(), target.key().array(), value));
+      puts.forEach((target, value) -> staging.put(target.space(), target.key(), value));
       puts.clear();
     }
     return count > 0;
@@ -136,7 +136,7 @@ final class FetchedPages {
 
   private void apply(Page.Change change) {
     Page.Target target = change.target();
-    byte[] key = target.key().array();
+    byte[] key = target.key();
     byte[] value = change.bytes();
     if (change.isDelta()) {
       byte[] before =
@@ -171,6 +171,7 @@ final class FetchedPages {
     Arrays.fill(to, from.length, to.length, (byte) -1);
     return sheets.scan(from, to, MOST_BRANCHES).stream()
         .map(StateTable.Found::value)
+        .filter(it -> it.restore() <= restoreLineage)
         .max(Comparator.comparingLong(Sheet::lineage).thenComparingLong(Sheet::place))
         .orElse(null);
   }

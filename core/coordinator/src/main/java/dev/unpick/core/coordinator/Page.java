@@ -4,8 +4,8 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Batch;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +29,16 @@ record Page(long batch, List<Change> changes, List<Batch.Clear> clears) {
                   in.list(i -> new Batch.Clear(i.count(), i.optional(Decoder::bytes)))));
 
   /** A key of the store. */
-  record Target(int space, ByteBuffer key) {
-    Target(int space, byte[] key) {
-      this(space, ByteBuffer.wrap(key));
+  @SuppressWarnings("ArrayRecordComponent")
+  record Target(int space, byte[] key) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Target it && space == it.space && Arrays.equals(key, it.key);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * space + Arrays.hashCode(key);
     }
   }
 
@@ -48,7 +55,7 @@ record Page(long batch, List<Change> changes, List<Batch.Clear> clears) {
     }
 
     private static void write(Encoder out, Change it) {
-      out.count(it.target.space).bytes(it.target.key.array());
+      out.count(it.target.space).bytes(it.target.key);
       out.flag(it.isDelta).optional(it.bytes, Encoder::bytes);
     }
 

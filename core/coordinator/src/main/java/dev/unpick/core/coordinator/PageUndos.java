@@ -110,7 +110,7 @@ final class PageUndos {
         return values.get(target);
       }
     }
-    return store.get(target.space(), target.key().array());
+    return store.get(target.space(), target.key());
   }
 
   /** Call it for each batch. */

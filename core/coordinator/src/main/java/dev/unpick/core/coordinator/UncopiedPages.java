@@ -39,6 +39,7 @@ final class UncopiedPages {
 
   private final Store store;
   private final long tenure;
+  private final long restore;
   private final PageUndos undos;
   private final Page.Writer writer = new Page.Writer();
 
@@ -52,7 +53,8 @@ final class UncopiedPages {
   private long copiedThrough;
   private long bytes;
 
-  UncopiedPages(Store store, long tenure) {
+  UncopiedPages(Store store, long tenure, long restore) {
+    this.restore = restore;
     this.store = store;
     this.tenure = tenure;
     undos = new PageUndos(store);
@@ -87,7 +89,7 @@ final class UncopiedPages {
         long place = Math.max(last.place() + 1, now);
         long id = Hashes.of(Hashes.of(last.id(), tenure), place);
         byte[] piece = Arrays.copyOfRange(whole, from, to);
-        var sheet = new Sheet(place, id, last.link(), lineage, to == whole.length, piece);
+        var sheet = new Sheet(place, id, last.link(), lineage, restore, to == whole.length, piece);
         note(sheet, batch.id()).sheet = sheet;
         last = LastSheet.of(sheet);
         puts.add(new Batch.Put(Spaces.UNCOPIED_PAGES, Keys.of(place), Sheet.CODEC.encode(sheet)));

@@ -67,9 +67,10 @@ final class WebhookStore {
     once(note, content, () -> create(endpoint, order), now);
     answers.requireUnrevoked(author); // The answer has the secret.
     require(
-        Objects.equals(additions.get(name), order),
+        Objects.equals(additions.get(name), order) && byName.get(name) != null,
         Problem.CONFLICT,
-        "This order added the webhook " + name + ", which has been removed since");
+        "This order added the webhook %s, which has since been removed, or lost in a resume"
+            .formatted(name));
     return Objects.requireNonNull(byName.get(name));
   }
 

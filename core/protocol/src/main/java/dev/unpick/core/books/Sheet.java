@@ -10,10 +10,17 @@ import dev.unpick.model.codec.Codec;
  * @param id tells the sheet from all others, also from those of a lost history
  * @param previous names the sheet before it
  * @param lineage when its coordinator had last been resumed or restored, or 0
+ * @param restore the same for restores alone. Those change the books, and make no page
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Sheet(
-    long place, long id, long previous, long lineage, boolean endsPage, byte[] bytes) {
+    long place,
+    long id,
+    long previous,
+    long lineage,
+    long restore,
+    boolean endsPage,
+    byte[] bytes) {
   public static final int MOST_BYTES = 256 << 10;
 
   public static final Codec<Sheet> CODEC =
@@ -23,7 +30,16 @@ public record Sheet(
                   .fixed(it.id)
                   .fixed(it.previous)
                   .number(it.lineage)
+                  .number(it.restore)
                   .flag(it.endsPage)
                   .bytes(it.bytes),
-          in -> new Sheet(in.number(), in.fixed(), in.fixed(), in.number(), in.flag(), in.bytes()));
+          in ->
+              new Sheet(
+                  in.number(),
+                  in.fixed(),
+                  in.fixed(),
+                  in.number(),
+                  in.number(),
+                  in.flag(),
+                  in.bytes()));
 }
