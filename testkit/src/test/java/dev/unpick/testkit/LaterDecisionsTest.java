@@ -32,6 +32,10 @@ final class LaterDecisionsTest {
   private static final Field<Long> RANK = TERMS.integer("rank");
   private static final Field<Long> DISCOUNT = TERMS.integer("discount");
   private static final Endpoint<Sale> SELL = new Endpoint<>("shop", "sell", Sale.class, "customer");
+  private static final Endpoint<Sale> QUOTE =
+      new Endpoint<>("shop", "quote", Sale.class, "customer");
+  private static final Endpoint<Sale> ACCEPT =
+      new Endpoint<>("shop", "accept", Sale.class, "customer");
   private static final EffectKind<Charge> CHARGE =
       EffectKind.through("bank", "charge", Charge.class)
           .deduplicatedFor(Duration.ofDays(1))
@@ -45,13 +49,27 @@ final class LaterDecisionsTest {
               .tables(ITEM)
               .effect(CHARGE)
               .handler(Handler.of(SELL, 1, LaterDecisionsTest::sell))
+              .handler(Handler.of(QUOTE, 1, LaterDecisionsTest::quote))
+              .handler(Handler.of(ACCEPT, 1, LaterDecisionsTest::accept))
               .build(),
           Service.named("crm").tables(TERMS).build(),
           Service.named("idle").build());
 
-  private static void sell(Context context, Sale in) {
+  private static long priceFor(Context context, Sale in) {
     long off = context.lookUp(TERMS, in.customer).find(DISCOUNT).orElse(0L);
-    long cents = context.lookUp(ITEM, "tea").get(PRICE) - off;
+    return context.lookUp(ITEM, "tea").get(PRICE) - off;
+  }
+
+  private static void sell(Context context, Sale in) {
+    context.effect("pay", CHARGE, in.customer, new Charge(in.customer, priceFor(context, in)));
+  }
+
+  private static void quote(Context context, Sale in) {
+    context.row(ITEM, in.customer).insert().set(PRICE, priceFor(context, in));
+  }
+
+  private static void accept(Context context, Sale in) {
+    long cents = context.row(ITEM, in.customer).get(PRICE);
     context.effect("pay", CHARGE, in.customer, new Charge(in.customer, cents));
   }
 
@@ -63,10 +81,14 @@ final class LaterDecisionsTest {
     unpick.as("ranker").set(RANK, "zoe", 9L);
   }
 
-  private void sellAtADiscountThatRestsOn(Field<Long> field, String key) {
+  private void giveADiscountThatRestsOn(Field<Long> field, String key) {
     Actor clerk = unpick.as("clerk");
     clerk.read(field, key);
     clerk.set(DISCOUNT, "zoe", 30L);
+  }
+
+  private void sellAtADiscountThatRestsOnTheRank() {
+    giveADiscountThatRestsOn(RANK, "zoe");
     unpick.as("till").call(SELL, new Sale("zoe"));
     unpick.settleAfterEachWrite(false);
   }
@@ -97,7 +119,7 @@ final class LaterDecisionsTest {
   /** N6301. */
   @Test
   void aRefundWaitsForADecisionThatWasOpenedWhileItWasWithheld() {
-    sellAtADiscountThatRestsOn(RANK, "zoe");
+    sellAtADiscountThatRestsOnTheRank();
     RepairView plan = unpick.plan("pricer");
     unpick.order(new Control.Apply(unpick.author(), plan.id(), 0L));
     unpick.await(plan, RepairView.State.NEEDS_APPROVAL);
@@ -113,7 +135,7 @@ final class LaterDecisionsTest {
     for (int customer = 0; customer < 100; customer++) {
       unpick.as("till").call(SELL, new Sale("customer " + customer));
     }
-    sellAtADiscountThatRestsOn(RANK, "zoe");
+    sellAtADiscountThatRestsOnTheRank();
     pass(WHILE.multipliedBy(20));
     revokeAndGoOn("pricer");
     pass(WHILE);
@@ -174,20 +196,23 @@ final class LaterDecisionsTest {
   /** N6302. */
   @Test
   void aRefundGoesOnWaitingForADecisionThatItsPartitionHasLost() {
-    sellAtADiscountThatRestsOn(PRICE, "tea");
+    giveADiscountThatRestsOn(PRICE, "tea");
+    // The redo holds the actions that have looked the discount up, but not those behind them.
+    unpick.as("till").call(QUOTE, new Sale("zoe"));
+    unpick.as("till").call(ACCEPT, new Sale("zoe"));
     Group crm = unpick.cluster().partitionOf("crm", "zoe");
     Group.Point beforeTheRepair = crm.point();
-    revokeAndGoOn("pricer");
+    // A repair with a limit is withheld after a loss anyway.
+    long plan = unpick.plan("pricer").id();
+    unpick.order(new Control.Apply(unpick.author(), plan, Control.Apply.NO_LIMIT));
     pass(WHILE);
 
+    Group awaitedByTheRedo = unpick.cluster().partitionOf("idle", "any");
+    awaitedByTheRedo.stop(0);
     crm.resumeFrom(beforeTheRepair);
     crm.start();
     pass(WHILE);
-    for (RepairView repair : unpick.repairs()) {
-      if (repair.state() == RepairView.State.NEEDS_APPROVAL) {
-        unpick.order(new Control.Apply(unpick.author(), repair.id(), 10L));
-      }
-    }
+    awaitedByTheRedo.start();
 
     assertThatOneRefundFollowsTheAnswer();
   }
