@@ -76,6 +76,8 @@ enum Feature {
   RESUMES(0),
   /** So is the coordinator. */
   RESUMED_COORDINATOR(0),
+  /** Only the coordinator is, which must cost no more than a failover. */
+  ONLY_THE_COORDINATOR(0),
   /** The whole cluster is restored from a backup. */
   RESTORES(0),
   /** Most handlers declare their writes and calls. See {@link DeclarationMix}. */
@@ -138,6 +140,8 @@ enum Feature {
       more.add(RESUMED_COORDINATOR);
       // OrdersInForce cannot tell what had expired by each order.
       more.remove(RETENTION);
+    } else if (more.contains(RESUMES) && dice.percent(30)) {
+      more.add(ONLY_THE_COORDINATOR);
     }
     return more;
   }

@@ -6,8 +6,8 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.http.Exchange;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Promise 5. A sound request is refused only for a reason that holds: a repair is being applied,
@@ -22,12 +22,13 @@ final class LiveWritesContinue implements Checker {
   private final Losses losses;
   private final Catalog firstRelease;
 
-  /** By any revocation, lost ones too. */
-  private final Set<String> everNamed;
+  /** Whether a revocation may name a principal that no repair shows, being lost or only saved. */
+  private final Predicate<String> isNamedUnrecorded;
 
-  LiveWritesContinue(Repairs repairs, Catalog firstRelease, Set<String> everNamed, Losses losses) {
+  LiveWritesContinue(
+      Repairs repairs, Catalog firstRelease, Predicate<String> isNamedUnrecorded, Losses losses) {
     this.losses = losses;
-    this.everNamed = everNamed;
+    this.isNamedUnrecorded = isNamedUnrecorded;
     this.firstRelease = firstRelease;
     this.repairs = repairs;
   }
@@ -54,7 +55,7 @@ final class LiveWritesContinue implements Checker {
                   || write.receipts().stream()
                       .anyMatch(it -> losses.span(it.partition(), it.clock())));
       case REVOKED ->
-          (repairs.anyIsLost() && write.caller().isAmong(everNamed::contains))
+          write.caller().isAmong(isNamedUnrecorded)
               || repairs.views().stream()
                   .anyMatch(view -> RevokedAgentsAreBlocked.names(view, write.caller()));
       // OnlyNamedKeysAreErased checks the key, the loss and the day.

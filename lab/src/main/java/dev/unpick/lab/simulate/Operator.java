@@ -34,6 +34,7 @@ final class Operator {
   private final Set<Long> triedToApply = new HashSet<>();
 
   private int orders;
+  private Consumer<RepairView> confirmations = _ -> {};
   private int waiting;
 
   Operator(
@@ -356,6 +357,11 @@ final class Operator {
     }
   }
 
+  /** Shows a listener the answer to each order that is carried out. */
+  void onConfirmed(Consumer<RepairView> listener) {
+    confirmations = listener;
+  }
+
   private void send(Control placed, Control command, Consumer<RepairView> then) {
     observer.accept(placed);
     cluster
@@ -365,6 +371,9 @@ final class Operator {
             reply -> {
               waiting--;
               if (reply instanceof Reply.Repairs(List<RepairView> views)) {
+                if (!(placed instanceof Control.Show)) {
+                  confirmations.accept(views.getFirst());
+                }
                 then.accept(views.getFirst());
               } else if (reply instanceof Reply.Refused refusal && refusal.problem().retryable()) {
                 later(dice.around(20_000), () -> order(command, then));

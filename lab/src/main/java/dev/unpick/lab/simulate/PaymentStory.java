@@ -22,6 +22,7 @@ import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Page;
+import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -49,6 +50,7 @@ final class PaymentStory {
   private static final List<String> BOTS = List.of("bot1", "bot2", "bot3", "bot4");
   private static final List<String> OPERATORS = List.of("ann", "bob");
   private static final int MOST_TRIES = 40;
+  private static final int RESUME_PERCENT = 15;
 
   private final Dice dice;
   private final PayingShop shop = new PayingShop();
@@ -62,6 +64,8 @@ final class PaymentStory {
   private final PaymentProvider provider;
   private final Weather weather;
   private final Faults faults;
+  private final Dice resumes;
+  private final Pasts pasts;
   private final List<String> events = new ArrayList<>();
   private final Set<String> blocked = new HashSet<>();
 
@@ -87,6 +91,8 @@ final class PaymentStory {
     provider = new PaymentProvider(new Dice(seed, "provider"), this::delivered);
     weather = new Weather(new Dice(seed, "weather"), features, unpick.cluster());
     faults = new Faults(new Dice(seed, "faults"), features, unpick.cluster(), null);
+    resumes = new Dice(seed, "resumes");
+    pasts = new Pasts(unpick.cluster());
     moves = new MovesArePermitted(approvals, policy);
     shown = new StepsAreAsShown(sales, provider);
     unpick.cluster().setConditions(weather);
@@ -138,7 +144,7 @@ final class PaymentStory {
           open.forEach(this::answer);
           return !raiseLimits()
               && open.isEmpty()
-              && unpick.repairs().stream().allMatch(RepairView::settled);
+              && unpick.repairs().stream().allMatch(it -> it.settled() || it.rulings().isEmpty());
         });
     shown.checkBooks(shop.debts(inspector("ann")));
     return new Coverage(sales.count(), 0, 0, unpick.repairs().size(), faults.count(), 0, 0);
@@ -337,6 +343,9 @@ final class PaymentStory {
       approvals.of(payer).removeLast();
     }
     unpick.cluster().timeline().runFor(Duration.ofMillis(dice.between(50, 600)));
+    if (resumes.percent(RESUME_PERCENT)) {
+      resumeTheCoordinator();
+    }
     faults.stop();
     weather.heal();
     rest();
@@ -347,6 +356,17 @@ final class PaymentStory {
           OrdersAreAsGiven.class,
           "Its answer and the record disagree on " + author + unpick.show(read).orders());
     }
+  }
+
+  /** From any of its commits. No checker allows for that, so it must be as good as a failover. */
+  private void resumeTheCoordinator() {
+    Group coordinator = unpick.cluster().coordinator();
+    events.add("The coordinator is resumed");
+    coordinator.resumeFrom(pasts.anyPoint(coordinator, resumes));
+    coordinator.holdElections(true);
+    unpick.cluster().timeline().runFor(Setbacks.HALT);
+    coordinator.holdElections(false);
+    coordinator.start();
   }
 
   private boolean give(Control order) {

@@ -67,6 +67,7 @@ final class Repairs {
   private final List<End> ends = new ArrayList<>();
 
   private boolean hasGoneBack;
+  private boolean hasBeenResumed;
   private Consumer<RepairView> publishes = _ -> {};
 
   Repairs(MemoryCluster cluster) {
@@ -138,8 +139,12 @@ final class Repairs {
             .map(put -> ByteBuffer.wrap(put.key()).getLong())
             .sorted()
             .toList();
+    return read(changed);
+  }
+
+  private List<RepairView> read(List<Long> ids) {
     var completed = new ArrayList<RepairView>();
-    for (Reply reply : ask(changed.stream().map(id -> new Control.Show(id, true)).toList())) {
+    for (Reply reply : ask(ids.stream().map(id -> new Control.Show(id, true)).toList())) {
       RepairView view = ((Reply.Repairs) reply).repairs().getFirst();
       if (update(view)) {
         completed.add(view);
@@ -152,6 +157,25 @@ final class Repairs {
   /** The coordinator has gone back. */
   void wentBack() {
     hasGoneBack = true;
+    readAgain();
+  }
+
+  /**
+   * The coordinator has got its tables back after a resume. Steps that nobody had heard of may be
+   * gone, or have come from a replaced leader's log. Returns the repairs that those complete.
+   */
+  List<RepairView> failedOver() {
+    hasBeenResumed = true;
+    readAgain();
+    var ids = new ArrayList<Long>();
+    cluster
+        .coordinator()
+        .store()
+        .forEach(Spaces.REPAIRS, it -> ids.add(ByteBuffer.wrap(it.key()).getLong()));
+    return read(ids);
+  }
+
+  private void readAgain() {
     List<Long> known = List.copyOf(lives.keySet());
     Iterator<Reply> replies =
         ask(known.stream().map(id -> new Control.Show(id, true)).toList()).iterator();
@@ -161,7 +185,8 @@ final class Repairs {
         life.view = views.getFirst();
         life.appliedAt = life.view.order() == 0 ? NEVER : life.appliedAt;
         life.doneAt = life.view.doneMicros() == 0 ? NEVER : life.doneAt;
-        life.lastRepairs.subList(life.view.orders().size(), life.lastRepairs.size()).clear();
+        int kept = Math.min(life.view.orders().size(), life.lastRepairs.size());
+        life.lastRepairs.subList(kept, life.lastRepairs.size()).clear();
       } else {
         lives.remove(id);
       }
@@ -228,7 +253,10 @@ final class Repairs {
   }
 
   private boolean update(RepairView view) {
-    if (!hasGoneBack && view.orders().stream().anyMatch(it -> it.command().equals("lost"))) {
+    // Every resume leaves an empty record, to which its question belongs.
+    if (!hasGoneBack
+        && !(hasBeenResumed && view.rulings().isEmpty())
+        && view.orders().stream().anyMatch(it -> it.command().equals("lost"))) {
       throw new Violation(LossesAreTold.class, "No order was lost: " + view);
     }
     long now = cluster.timeline().now();

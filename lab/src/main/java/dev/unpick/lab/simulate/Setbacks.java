@@ -1,10 +1,13 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
+import dev.unpick.model.store.Batch;
 import dev.unpick.model.view.Paging;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
+import dev.unpick.testkit.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +24,7 @@ final class Setbacks {
   private final MemoryCluster cluster;
   private final Set<Feature> features;
   private final Consumer<Group> observer;
+  private final Consumer<List<Batch>> failovers;
   private final List<Group> halted = new ArrayList<>();
   private final Pasts pasts;
   private long floorMicros;
@@ -28,7 +32,17 @@ final class Setbacks {
   private int due;
   private int count;
 
-  Setbacks(Dice dice, Set<Feature> features, MemoryCluster cluster, Consumer<Group> observer) {
+  /**
+   * @param failovers is given the log of a coordinator that is resumed alone, in place of the
+   *     observer
+   */
+  Setbacks(
+      Dice dice,
+      Set<Feature> features,
+      MemoryCluster cluster,
+      Consumer<Group> observer,
+      Consumer<List<Batch>> failovers) {
+    this.failovers = failovers;
     this.dice = dice;
     this.cluster = cluster;
     this.observer = observer;
@@ -52,6 +66,10 @@ final class Setbacks {
   }
 
   private void resume() {
+    if (features.contains(Feature.ONLY_THE_COORDINATOR)) {
+      resumeOnlyTheCoordinator();
+      return;
+    }
     var victims = new ArrayList<Group>();
     victims.add(
         features.contains(Feature.RESUMED_COORDINATOR)
@@ -66,11 +84,35 @@ final class Setbacks {
     victims.forEach(this::resume);
   }
 
+  /** Its last messages may reach only one partition, which need not be among those with pages. */
+  private void resumeOnlyTheCoordinator() {
+    if (dice.percent(40)) {
+      resume(cluster.coordinator());
+      return;
+    }
+    int reached = dice.pick(cluster.partitions()).number();
+    Network.Hold others =
+        cluster.network().hold((from, to) -> from == Catalog.COORDINATOR && to != reached);
+    later(
+        dice.around(60_000),
+        () -> {
+          others.drop();
+          resume(cluster.coordinator());
+        });
+  }
+
   /** The survivor is a follower that lags, or a leader that was cut off and went on alone. */
   private void resume(Group group) {
     long lost = earlier();
     if (!features.contains(Feature.DEPOSED_LEADERS) || !group.isUp()) {
-      takeBack(group, () -> group.resumeFrom(pasts.rewind(group, lost)));
+      // With its pages, the coordinator would hardly ever have to guess.
+      Consumer<Group.Point> resume =
+          group.number() == Catalog.COORDINATOR
+                  && features.contains(Feature.RESUMED_COORDINATOR)
+                  && dice.percent(50)
+              ? group::resumeWithoutPagesFrom
+              : group::resumeFrom;
+      takeBack(group, () -> resume.accept(pasts.rewind(group, lost)));
       return;
     }
     long parted = cluster.timeline().now();
@@ -122,8 +164,14 @@ final class Setbacks {
   }
 
   private void takeBack(Group group, Runnable loss) {
-    loss.run();
-    observer.accept(group);
+    if (features.contains(Feature.ONLY_THE_COORDINATOR)) {
+      group.stop(0);
+      failovers.accept(group.log());
+      loss.run();
+    } else {
+      loss.run();
+      observer.accept(group);
+    }
     count++;
     group.holdElections(true);
     halted.add(group);

@@ -72,6 +72,7 @@ final class Simulation {
   private final StateEqualsSerialReplay replay;
   private final CompensationsWait waits;
   private final Losses losses;
+  private final ResumesAreFailovers failovers;
   private final Setbacks setbacks;
   private final Outages outages;
   private final Restarts restarts;
@@ -114,7 +115,9 @@ final class Simulation {
     effects =
         new EffectsHappenOnce(
             application, cluster, replicas, repairs, rollout, losses, erased::wasErased);
-    setbacks = new Setbacks(new Dice(seed, "setbacks"), features, cluster, this::wentBack);
+    failovers = new ResumesAreFailovers(cluster.coordinator(), inspector, repairs);
+    setbacks =
+        new Setbacks(new Dice(seed, "setbacks"), features, cluster, this::wentBack, this::resumed);
     exports = new Dice(seed, "exports").percent(70);
     outages = new Outages(new Dice(seed, "outages"), cluster);
     restarts = new Restarts(new Dice(seed, "restarts"), cluster);
@@ -189,6 +192,7 @@ final class Simulation {
     reviewer = new Reviewer(new Dice(seed, "reviewer"), inspector, repairs, orders, lapsed);
     operator =
         new Operator(new Dice(seed, "operator"), features, cluster, repairs, desk, this::ordered);
+    operator.onConfirmed(failovers::confirmed);
     plot =
         new Plot(
             dice,
@@ -264,6 +268,7 @@ final class Simulation {
   private void ordered(Control order) {
     trace.ifPresent(it -> it.ordered(order));
     outages.ordered();
+    failovers.ordered(order);
     if (order instanceof Control.Revoke revoke) {
       revoke.revocations().forEach(it -> everNamed.add(it.principal()));
     }
@@ -297,6 +302,10 @@ final class Simulation {
           EverythingEnds.class, "The work has no bound, at " + cluster.timeline().now() + repairs);
     }
     if (group == Catalog.COORDINATOR) {
+      if (failovers.isRebuilding()) {
+        failovers.rebuilt(batch).forEach(done -> checkers.forEach(it -> it.repairDone(done)));
+        return;
+      }
       // A step of a repair that ends during a recovery may leave after that, and is then judged.
       List<Checker> told = recovering ? List.of(waits) : checkers;
       repairs.committed(batch).forEach(done -> told.forEach(checker -> checker.repairDone(done)));
@@ -314,6 +323,11 @@ final class Simulation {
       allowedSteps = Math.min(allowedSteps, MOST_STEPS);
       checkers.forEach(checker -> checker.committed(group, whole));
     }
+  }
+
+  private void resumed(List<Batch> lostLog) {
+    trace.ifPresent(it -> it.wentBack(Catalog.COORDINATOR));
+    failovers.resumed(lostLog);
   }
 
   /**
@@ -358,7 +372,11 @@ final class Simulation {
   }
 
   private Checker liveWrites() {
-    return new LiveWritesContinue(repairs, application.releases().getFirst(), everNamed, losses);
+    return new LiveWritesContinue(
+        repairs,
+        application.releases().getFirst(),
+        name -> (repairs.anyIsLost() && everNamed.contains(name)) || failovers.mayBar(name),
+        losses);
   }
 
   /** Throws a {@link Violation}, or whatever the engine throws. */
@@ -437,6 +455,9 @@ final class Simulation {
     }
     lapsed.read(reviewer.inspector());
 
+    if (features.contains(Feature.ONLY_THE_COORDINATOR)) {
+      failovers.ended();
+    }
     checkers.forEach(Checker::ended);
     Report report = replay.report();
     return new Coverage(
