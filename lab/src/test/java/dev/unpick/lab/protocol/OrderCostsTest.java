@@ -7,6 +7,7 @@ import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Staging;
 import dev.unpick.testkit.Network;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,9 @@ final class OrderCostsTest extends ThreeDepots {
   void anOrderCostsNoMoreBehindManyThatWait() {
     Network.Hold reports = cut(group(east), cluster.coordinator());
     revoke(20);
+    // From then on each order tries to overtake the first, which has a cost of its own.
+    cluster.timeline().runFor(Duration.ofSeconds(2));
+    revoke(10);
     long early = allocatedBy(() -> revoke(10));
     revoke(300);
     long late = allocatedBy(() -> revoke(10));

@@ -153,7 +153,10 @@ class SelectiveRevocationTest extends Scenario {
     if (wasDown) {
       office("ann").stop(0);
     }
-    Network.Hold silence = cluster.network().hold((from, _) -> from == Catalog.COORDINATOR);
+    Network.Hold silence =
+        cluster
+            .network()
+            .hold((from, to) -> from == Catalog.COORDINATOR || to == Catalog.COORDINATOR);
     var lastHour = new Ruling.Revoke("A", 0, cluster.timeline().now() - TimeUnit.HOURS.toMicros(1));
     RepairView repair = unpick.order(new Control.Revoke(unpick.author(), List.of(lastHour), true));
     office("ann").start();
