@@ -32,7 +32,7 @@ So no timer or lock holds a write up. The wait is CPU time, and two thirds of it
 | Found | Change |
 |---|---|
 | Opening a log made four system calls for each record | It reads through a buffer: 10,000 records had taken 40,012 reads. The gain is within the runs' noise |
-| The check gave the [start cache](start-cache.md) up after three minutes, for good, and passed. It runs at `nice 4`, and took 149 s in one of these runs. So on a slightly fuller machine the nodes switched without it | An upgrade's rehearsal may take 20 minutes, and an earlier failure does not count. NOCACHE |
+| The check gave the [start cache](start-cache.md) up after three minutes, for good, and passed. It runs at `nice 4`, and took 149 s in one of these runs. So on a slightly fuller machine the nodes switched without it | An upgrade's rehearsal may take 20 minutes, and an earlier failure does not count. One run with no cache, at a load of 130, had its leaders only after 12 s |
 
 That may be what the earlier runs at a load of 140 to 200 met. Their files are gone.
 
@@ -45,4 +45,5 @@ An upgrade still needs cores. With under half of what these runs had, cold leade
 ## The check
 
 - **The way back** is now part of it. After the verdict the later release changes a row, revokes an agent and erases a key. The real 4ce618cff then restored a time before the switch from the same backup, with the old row, the block and the erasure.
+- **It could miss the switch.** Waits were measured from after the orders that follow the upgrade's. In the run with no cache the nodes had switched by then. They are now measured from before that order. Each run in the table had measured its switch.
 - **K308.** It held every repair from before the upgrade to its values only. From 0.7.0 on they are judged by today's rules, open plans and holds too. That was right for `lab/upgrade/run 4ce618cff` with 600,000 actions (seed 1853114819), and for both runs from this release.
