@@ -32,7 +32,9 @@ record Caveats(
       List.of(
           "An attached database's journal has its transactions, and the adapter reported them"
               + " truly",
-          "Unpick's own code finds the rules that explain a transaction, and replays it",
+          "Rules were followed rightly in what an erasure may have touched, in transactions that"
+              + " cite receipts, in long values and renamed enums, and while any repair was"
+              + " publishing",
           "Undos were right in tables with no primary key, in tables that were converted or dropped"
               + " since, and in numbers of over 100 digits");
 

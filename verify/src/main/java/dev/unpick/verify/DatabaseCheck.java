@@ -14,11 +14,13 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.postgres.Sql;
+import dev.unpick.verify.rules.RuleAudit;
 import java.sql.SQLException;
 
 /**
  * What an attached database's rows showed. They must be as its journal left them, and the journal
- * must have had the copy's cells at the copy's moment. So the application need not pause.
+ * must have had the copy's cells at the copy's moment. So the application need not pause. What its
+ * rules did is worked out afresh.
  */
 public record DatabaseCheck(int partition, Verifier.Result result) {
   public static DatabaseCheck of(ClusterCopy copy, Sql sql) throws SQLException {
@@ -40,7 +42,14 @@ public record DatabaseCheck(int partition, Verifier.Result result) {
                 .formatted(installed.service(), copy.time()));
       }
       var cells = new CellComparison(last.number(), row -> page(store, row));
-      return new DatabaseCheck(partition, Verifier.verify(sql, cells));
+      Verifier.Audit rules =
+          (agrees, faults) -> {
+            // While a repair publishes, a sum and its rows may be from either side of it.
+            if (copy.publishing().isEmpty()) {
+              RuleAudit.run(sql, installed.journal(), store, last.number(), agrees, faults);
+            }
+          };
+      return new DatabaseCheck(partition, Verifier.verify(sql, cells, rules));
     }
     throw new VerifyException(
         "At %s the cluster did not record this installation of %s"

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,14 @@ public final class Verifier {
     public int exitCode() {
       return faultCount == 0 ? 0 : 1;
     }
+  }
+
+  /** A further check, in the same snapshot. */
+  public interface Audit {
+    /**
+     * @param agrees whether the rows were just as Unpick's cells have them
+     */
+    void run(boolean agrees, Consumer<String> faults) throws SQLException;
   }
 
   /** What a row's last change left. */
@@ -76,16 +86,18 @@ public final class Verifier {
   }
 
   public static Result verify(Sql sql) throws SQLException {
-    return verify(sql, null);
+    return verify(sql, null, (_, _) -> {});
   }
 
   /** It also compares the journal with Unpick's cells, as of their moment. */
-  public static Result verify(Sql sql, @Nullable CellComparison cells) throws SQLException {
+  public static Result verify(Sql sql, @Nullable CellComparison cells, Audit more)
+      throws SQLException {
     sql.connection().setAutoCommit(false);
     sql.run("set transaction isolation level repeatable read, read only");
     Sessions.pinText(sql);
     var verifier = new Verifier(sql, cells);
     verifier.run();
+    more.run(verifier.faultCount == 0 && verifier.repairedSince == 0, verifier::fault);
     sql.connection().rollback();
     sql.connection().setAutoCommit(true);
     return new Result(
@@ -168,11 +180,14 @@ public final class Verifier {
     }
   }
 
-  private void compare(Layout table) throws SQLException {
-    for (String name :
+  /** Shows a table's rows. Returns false if it is gone, or no longer recorded. */
+  public static boolean forEachRow(Sql sql, Layout table, Consumer<Image> taker)
+      throws SQLException {
+    List<String> names =
         sql.texts(
             "select oid::regclass from pg_class where oid = ?::oid and unpick.is_watched(oid)",
-            table.rel())) {
+            table.rel());
+    for (String name : names) {
       String query =
           "select %s from only %s t"
               .formatted(Inbox.legible(sql).formatted("unpick.image(t.*)"), name);
@@ -181,7 +196,15 @@ public final class Verifier {
           sql.texts("select unpick.path_of(?::oid)", table.rel()).getFirst(),
           () ->
               sql.forEach(
-                  ROWS_PER_FETCH, query, row -> meet(table, table.parse(row.getString(1)))));
+                  ROWS_PER_FETCH,
+                  query,
+                  row -> Optional.ofNullable(table.parse(row.getString(1))).ifPresent(taker)));
+    }
+    return !names.isEmpty();
+  }
+
+  private void compare(Layout table) throws SQLException {
+    if (forEachRow(sql, table, row -> meet(table, row))) {
       differences.forEach(
           (row, difference) -> {
             if (row.table() == table.generation()) {
@@ -201,10 +224,7 @@ public final class Verifier {
     }
   }
 
-  private void meet(Layout table, @Nullable Image actual) {
-    if (actual == null) {
-      return;
-    }
+  private void meet(Layout table, Image actual) {
     RowName row = table.nameOf(actual);
     copies.computeIfPresent(row, (_, count) -> count - 1);
     Left edit = table.hasKey() ? latest.remove(row) : null;

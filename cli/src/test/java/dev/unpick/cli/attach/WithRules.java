@@ -19,17 +19,39 @@ import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.QuestionItem;
 import dev.unpick.node.http.Schemas;
 import dev.unpick.postgres.Sql;
+import dev.unpick.verify.DatabaseCheck;
+import dev.unpick.verify.VerifyException;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
 
 /** A shop whose database has rules, and sends its bills to a service. */
 abstract class WithRules extends OnPostgres {
   static final String BAD_TEA = ShopSql.triplePrice("tea");
   static final String CATALOGUE = "insert into items values ('tea', 100, 99), ('jam', 50, 99);";
+
+  /** Whatever a test has done, the second opinion must agree with what the rules did. */
+  @AfterEach
+  void auditRules() throws SQLException {
+    if (shop != null) {
+      assertThat(faultsOfRules()).isEmpty();
+    }
+  }
+
+  /** None if the cluster does not follow this journal. */
+  List<String> faultsOfRules() throws SQLException {
+    try {
+      return DatabaseCheck.of(shop.copy(), shop.own()).result().faults().stream()
+          .filter(it -> it.matches("xid \\d+ (is given|keeps|makes|wrote no) .*"))
+          .toList();
+    } catch (VerifyException _) {
+      return List.of();
+    }
+  }
 
   void open() throws Exception {
     open(ShopSql.SCHEMA + CATALOGUE, ShopSql.RULES);
