@@ -262,6 +262,14 @@ begin
     where srrelid = 'unpick.small_entries'::regclass and worker.pid = pg_backend_pid());
 end $$;
 
+-- For the writer of a tuple that seems no older than this transaction. A frozen one may seem to be in the future.
+create or replace function unpick.has_committed(writer xid) returns boolean language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  whole xid8 := (pg_current_xact_id()::text::bigint - age(writer))::text;
+begin
+  return case when whole < pg_snapshot_xmax(pg_current_snapshot()) then pg_xact_status(whole) = 'committed' else false end;
+end $$;
+
 -- Three triggers with one body. Settings cost time, so only tables whose text depends on them get
 -- them. Two run under their caller's search_path, so the body qualifies every name.
 -- A trigger has one argument if its table's key is deferrable, and otherwise two if rules read its rows.
@@ -276,7 +284,8 @@ declare
   updated constant text := $$pg_catalog.current_setting('search_path'), said, $$;
   -- PostgreSQL numbers a transaction's commands, but a tuple that two of them have written shows neither's number.
   commanded constant text := $$null, pg_catalog.concat(pg_catalog.pg_trigger_depth(), ' ', case
-    when pg_catalog.xideq(new.xmax, '0') then new.cmin when pg_catalog.int4gt(pg_catalog.age(old.xmin), 0) then old.cmax end), $$;
+    when pg_catalog.xideq(new.xmax, '0') then new.cmin when pg_catalog.int4gt(pg_catalog.age(old.xmin), 0) then old.cmax
+    when unpick.has_committed(old.xmin) then old.cmax end), $$;
   body constant text := format($$
     declare
       caller pg_catalog.text := pg_catalog.current_setting('unpick.principal', true);

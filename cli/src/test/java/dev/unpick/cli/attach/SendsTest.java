@@ -9,6 +9,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.postgres.Sql;
+import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -197,6 +198,29 @@ class SendsTest extends WithRules {
     shop.settle();
     assertThat(paid()).isEqualTo(Map.of("ann", 100L, "bob", 50L));
     assertThat(groups()).isEmpty();
+  }
+
+  @Test
+  void alsoIfAYoungerTransactionHadLastWrittenThat() throws Exception {
+    openRegions("");
+    shop.as("clerk", "begin", "insert into customers values ('bob')");
+    run("biller", "update bills set pence = 7");
+    shop.as("clerk", "delete from bills", "insert into bills values ('bob', 's', 50)", "commit");
+    shop.settle();
+    assertThat(paid()).isEqualTo(Map.of("ann", 100L, "bob", 50L));
+    assertThat(groups()).isEmpty();
+  }
+
+  /** The deleted tuple has one number for both of those commands. */
+  @Test
+  void alsoIfItsOwnTransactionHad() throws Exception {
+    openRegions("");
+    run(
+        "biller",
+        "update bills set pence = 7; delete from bills; insert into bills values ('bob', 's', 50)");
+    shop.settle();
+    assertThat(paid().containsKey("bob") || groups().containsKey("+unsent:shop.south")).isTrue();
+    KnownBug.stillBreaks(() -> assertThat(groups()).isEmpty());
   }
 
   /** Most of these write one of the move's tuples twice, which hides its command's number. */
