@@ -6,14 +6,18 @@ import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Edit;
 import dev.unpick.attach.journal.Layout;
 import dev.unpick.model.Hashes;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Steps that could be carried out, but may do something else than is meant. Each is refused with
@@ -25,12 +29,19 @@ record Caveats(Sql sql, Logs logs, Successors successors) {
     var untold = new LinkedHashSet<String>();
     var notes = new ArrayList<String>();
     long transaction = 0;
+    Set<Long> inherited = inheritedAmong(steps);
     for (Synced.Step step : steps) {
       if (Undoer.unitOf(step) != transaction && !untold.isEmpty()) {
         break; // The next one gets a try of its own.
       }
       transaction = Undoer.unitOf(step);
-      for (String reason : reasonsAgainst(step)) {
+      Set<String> reasons = reasonsAgainst(step);
+      if (inherited.contains(step.what().number()) && replacesValues(step)) {
+        reasons.add(
+            "A lost repair gave this transaction other values, and not all of that history's undos have been given again. So these (%x) may rest on work that was undone. Give those orders, and this question goes. `send` writes them all the same"
+                .formatted(Hashes.of(0, Json.write(step.what()))));
+      }
+      for (String reason : reasons) {
         String about = "told/%s/%x/".formatted(step.effect(), Hashes.of(0, reason));
         // Attempts that Unpick repeats by itself belong to one operation. A person starts the next.
         String note = about + (step.attempt() >> Attempt.COUNT_BITS);
@@ -50,6 +61,40 @@ record Caveats(Sql sql, Logs logs, Successors successors) {
       sql.connection().commit();
       throw new Conflict("%.2000s".formatted(String.join(". ", untold)));
     }
+  }
+
+  /**
+   * The commits whose derived values a lost history has worked out, after an undo of that history
+   * which neither this one has repeated nor these steps do.
+   */
+  private Set<Long> inheritedAmong(List<Synced.Step> steps) throws SQLException {
+    var numbers = new HashSet<Long>();
+    sql.forEach(
+        """
+        with lost as not materialized (
+          select r.* from unpick.rulings r, unpick.reading where made_after >= undone_after and made_after < undone_through)
+        select number from lost where number = any (?::bigint[]) and derived is not null
+          and number > (select min(number) from lost where cancelled and number <> all (?::bigint[]))
+        """,
+        row -> numbers.add(row.getLong(1)),
+        numbersOf(steps, what -> what.values() != null),
+        numbersOf(steps, Attached.Stands::ofCommit));
+    return numbers;
+  }
+
+  private static List<Long> numbersOf(List<Synced.Step> steps, Predicate<Attached.Stands> wanted) {
+    return steps.stream()
+        .map(Synced.Step::what)
+        .filter(wanted)
+        .map(Attached.Stands::number)
+        .toList();
+  }
+
+  private boolean replacesValues(Synced.Step step) {
+    List<Attached.Derived> values = step.what().values();
+    return values != null
+        && !step.ends()
+        && !logs.standing(step.what().number()).derived().equals(Standing.byRow(values));
   }
 
   private Set<String> reasonsAgainst(Synced.Step step) throws SQLException {

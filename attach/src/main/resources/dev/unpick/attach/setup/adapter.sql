@@ -18,6 +18,9 @@ create table if not exists unpick.eras (heard bigint primary key, through bigint
 -- Rows of the journal as they were before an erasure, only until Unpick has been told of them.
 create table if not exists unpick.unreported (last bigint primary key, body bytea not null);
 
+-- The journal's last number when a ruling was made, which tells those of a history that is lost.
+alter table unpick.rulings add column if not exists made_after bigint not null default 0;
+
 -- A publication for all tables refuses changes to a table that has no identity.
 alter table unpick.installation replica identity full;
 alter table unpick.inbox replica identity full;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.lab.attach.Billing;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,5 +46,16 @@ class LostUndosTest extends WithRules {
     assertThat(rows()).isEqualTo(right);
     assertThat(shop.unpick.get(Billing.TOTAL, "bob/bob")).isEqualTo(150);
     assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void whileOneRevocationIsMissingItsPriceDoesNotComeBackUnasked() throws Exception {
+    List<String> right = repairTwoIncidents("update items set pence = 7 where sku = 'tea'");
+    shop.revoke("clerk");
+    assertThat(rows()).isEqualTo(right);
+    assertThat(shop.refusals()).isNotEmpty().allMatch(it -> it.contains("given again"));
+    shop.revoke("bot");
+    assertThat(rows()).isEqualTo(right);
+    assertThat(shop.refusals()).isEmpty();
   }
 }
