@@ -121,8 +121,8 @@ final class DeriveAudit {
         continue;
       }
       for (TableRules.Derive rule : rules.derive()) {
-        if (Formula.columnOf(edit.layout(), rule.column()) instanceof Layout.Column column
-            && (!edit.isUpdate() || edit.how(column) != CellChange.How.SAW)) {
+        Layout.Column column = Formula.columnOf(edit.layout(), rule.column());
+        if (column != null && (!edit.isUpdate() || edit.how(column) != CellChange.How.SAW)) {
           var write = new Write(edit.row(), edit.layout(), rule, column);
           writes.put(List.of(edit.row(), column.slot()), write);
         }

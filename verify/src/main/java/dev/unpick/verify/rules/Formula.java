@@ -104,14 +104,18 @@ final class Formula {
     List<Expression> parts = Objects.requireNonNullElse(it.of(), List.of());
     return switch (it.op()) {
       case NUMBER -> finite(requireNonNull(it.text()));
-      case COLUMN -> text(it, child) instanceof String text ? finite(text) : null;
+      case COLUMN -> {
+        String text = text(it, child);
+        yield text == null ? null : finite(text);
+      }
       case ADD -> both(parts, child, BigDecimal::add);
       case SUBTRACT -> both(parts, child, BigDecimal::subtract);
       case MULTIPLY -> both(parts, child, BigDecimal::multiply);
-      case ROUND ->
-          number(parts.getFirst(), child) instanceof BigDecimal exact
-              ? exact.setScale(Integer.parseInt(requireNonNull(it.text())), RoundingMode.HALF_UP)
-              : null;
+      case ROUND -> {
+        BigDecimal exact = number(parts.getFirst(), child);
+        int places = Integer.parseInt(requireNonNull(it.text()));
+        yield exact == null ? null : exact.setScale(places, RoundingMode.HALF_UP);
+      }
       case COALESCE -> firstOf(parts, child);
       case SUM -> sum(parts.getFirst());
     };
@@ -127,7 +131,8 @@ final class Formula {
 
   private @Nullable BigDecimal firstOf(List<Expression> parts, @Nullable Row child) throws Unknown {
     for (Expression part : parts) {
-      if (number(part, child) instanceof BigDecimal value) {
+      BigDecimal value = number(part, child);
+      if (value != null) {
         return value;
       }
     }
@@ -139,7 +144,8 @@ final class Formula {
     for (TableRules.Join join : rule.joins()) {
       if (join.children()) {
         for (Row child : joins.of(own, join)) {
-          if (number(term, child) instanceof BigDecimal value) {
+          BigDecimal value = number(term, child);
+          if (value != null) {
             total = total == null ? value : total.add(value);
           }
         }

@@ -50,7 +50,8 @@ public final class RuleAudit {
     journal.scan(claims.first(), Long.MAX_VALUE, null, derived::meet);
     InboxReader.peek(sql, journal.layouts(), journal.last(), derived::meet);
     for (String rel : sql.texts("select distinct rel::oid from unpick.layouts")) {
-      if (journal.layouts().current(Long.parseLong(rel)) instanceof Layout table
+      Layout table = journal.layouts().current(Long.parseLong(rel));
+      if (table != null
           && scope.isRuled(table)
           && Verifier.forEachRow(sql, table, row -> derived.meet(table, row))) {
         derived.hasMetAllOf(table);

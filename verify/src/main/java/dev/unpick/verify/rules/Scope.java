@@ -95,8 +95,8 @@ final class Scope {
             _ -> rulesOf(table).stream().flatMap(it -> it.summedIn().stream()).distinct().toList());
     var sums = new ArrayList<RowName>();
     for (TableRules.Join join : joins) {
-      if (parentOf(table, row, join.link(), layouts.lastNamed(join.table(), micros))
-          instanceof RowName parent) {
+      RowName parent = parentOf(table, row, join.link(), layouts.lastNamed(join.table(), micros));
+      if (parent != null) {
         sums.add(parent);
       }
     }
@@ -108,10 +108,10 @@ final class Scope {
     TableRules rules = edit.layout().body().rules();
     for (TableRules.Derive rule : rules == null ? List.<TableRules.Derive>of() : rules.derive()) {
       for (TableRules.Join join : rule.joins()) {
-        if (!join.children()
-            && edit.after() instanceof Image row
-            && parentOf(edit.layout(), row, join.link(), layouts.lastNamed(join.table(), micros))
-                instanceof RowName parent) {
+        Image row = join.children() ? null : edit.after();
+        Layout other = layouts.lastNamed(join.table(), micros);
+        RowName parent = row == null ? null : parentOf(edit.layout(), row, join.link(), other);
+        if (parent != null) {
           read.add(parent);
         }
       }

@@ -70,8 +70,9 @@ final class SendAudit {
     Sending.Target target = requireNonNull(targetOf(table));
     var input = new TreeMap<String, String>();
     for (Sending.Member member : target.members()) {
-      if (Formula.columnOf(table, member.column()) instanceof Layout.Column column
-          && row.get(column.slot()) instanceof String value) {
+      Layout.Column column = Formula.columnOf(table, member.column());
+      String value = column == null ? null : row.get(column.slot());
+      if (value != null) {
         input.put(
             member.name(),
             switch (member.type()) {
@@ -93,7 +94,8 @@ final class SendAudit {
   }
 
   private static Sending.@Nullable Target targetOf(Layout table) {
-    return table.body().rules() instanceof TableRules rules ? rules.send() : null;
+    TableRules rules = table.body().rules();
+    return rules == null ? null : rules.send();
   }
 
   /** Takes the commits in order. */

@@ -18,6 +18,7 @@ import dev.unpick.model.store.Tables;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The rows that the database has changed in a way that the cells here have not followed, as by the
@@ -75,9 +76,7 @@ final class StrayRows {
     return rule.columnsReadIn(row.table()).stream()
         .filter(column -> !replaced.contains(column.slot()))
         .filter(
-            column ->
-                HeldRows.find(held, column.slot()) instanceof CellChange cell
-                    && !holds(row, List.of(cell)))
+            column -> !holds(row, Stream.ofNullable(HeldRows.find(held, column.slot())).toList()))
         .map(it -> new Derivation.Stray(row, it, CellTable.valueOf(page(row, it.slot()), it)))
         .toList();
   }
