@@ -52,9 +52,7 @@ public final class Verifier {
 
   /** A further check, in the same snapshot. */
   public interface Audit {
-    /**
-     * @param agrees whether the rows were just as Unpick's cells have them
-     */
+    /** It is told whether the rows were just as Unpick's cells have them. */
     void run(boolean agrees, Consumer<String> faults) throws SQLException;
   }
 

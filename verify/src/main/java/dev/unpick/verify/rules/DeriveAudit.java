@@ -54,6 +54,8 @@ final class DeriveAudit {
   private boolean hasMetAnUndo;
 
   /**
+   * The scope must have had all commits.
+   *
    * @param isCaughtUp whether the database had all undos at the copy's moment. Some decisions are
    *     raised only after them
    */

@@ -10,15 +10,16 @@ import dev.unpick.model.attach.Derivation;
 import dev.unpick.model.attach.RowChange;
 import dev.unpick.model.attach.RowName;
 import dev.unpick.model.attach.Rule;
+import dev.unpick.model.attach.Shape;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The rows that the database has changed in a way that the cells here have not followed, as by the
@@ -73,12 +74,17 @@ final class StrayRows {
     if (isPresent != (held != null)) {
       return List.of(new Derivation.Stray(row, null, Boolean.toString(isPresent)));
     }
-    return rule.columnsReadIn(row.table()).stream()
-        .filter(column -> !replaced.contains(column.slot()))
-        .filter(
-            column -> !holds(row, Stream.ofNullable(HeldRows.find(held, column.slot())).toList()))
-        .map(it -> new Derivation.Stray(row, it, CellTable.valueOf(page(row, it.slot()), it)))
-        .toList();
+    var strays = new ArrayList<Derivation.Stray>();
+    for (Shape.Column column : rule.columnsReadIn(row.table())) {
+      CellChange cell = HeldRows.find(held, column.slot());
+      String here = CellTable.valueOf(page(row, column.slot()), column);
+      if (cell != null
+          && !replaced.contains(column.slot())
+          && !CellChange.areSame(cell.before(), here)) {
+        strays.add(new Derivation.Stray(row, column, here));
+      }
+    }
+    return strays;
   }
 
   void forget(RowName row) {
