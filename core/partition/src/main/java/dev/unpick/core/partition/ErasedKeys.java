@@ -382,6 +382,15 @@ public final class ErasedKeys {
     return action.erased() || hides(action.key(), action.position());
   }
 
+  /** Another partition's draft is given what a row had at some point, and will keep that. */
+  public void readAgain(RowRef row, Position point, long clock) {
+    if (any() && hides(nameOf(row), point)) {
+      List<Long> stamps = requireNonNull(marks.get(nameOf(row))).stamps();
+      stamps.forEach(stamp -> progress.keptUntil(stamp, clock));
+      progress.expose(stamps);
+    }
+  }
+
   /** A repair has drafted a key's actions from a position on. Returns the erasures after that. */
   public List<Position> drafted(String key, Position from) {
     if (isAttached && any()) {

@@ -181,6 +181,7 @@ final class Notices {
           new Message.Answer(ask.position(), row, ask.cells(), ask.point(), ask.point(), values));
     } else {
       parts.readers().add(row, ask.answered(parts.schema()), from);
+      parts.erased().readAgain(row, ask.point(), parts.clock().read());
       queue.used().add(new Uses().cells(Uses.Way.READ, row, ask.answered(parts.schema())));
       queue.add(
           RowRef.partitionKey(row.key()), ask.position(), Visit.of(new Visit.Asked(from, ask)));
