@@ -1,5 +1,13 @@
 package dev.unpick.cli.attach;
 
+import dev.unpick.testsupport.KnownBug;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.Catalog;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.lab.attach.Billing;
@@ -79,6 +87,49 @@ class ErasureWithRulesTest extends WithRules {
     run("biller", ShopSql.bill("ann"));
     shop.settle();
     assertThat(shop.unpick.get(Billing.TOTAL, "ann/ann")).as("a later one").isEqualTo(50);
+  }
+
+  record Bill(String order) {}
+
+  record Credit(String customer) {}
+
+  @Test
+  void norIfItsHandlerWorksOutWhoSheIs() throws Exception {
+    Table accounts = Table.of("billing", "accounts");
+    Field<Long> points = accounts.counter("points");
+    var bill = new Endpoint<>("billing", "bill", Bill.class, "order");
+    var credit = new Endpoint<>("billing", "credit", Credit.class, "customer");
+    Service billing =
+        Service.named("billing")
+            .tables(accounts)
+            .handler(Handler.of(bill, 1, (it, in) -> it.call("credit", credit, new Credit(in.order().substring(0, 3)))))
+            .handler(Handler.of(credit, 1, (it, in) -> it.row(accounts, in.customer()).upsert().add(points, 1)))
+            .build();
+    shop.close();
+    var catalog = new Catalog().add(Attached.service("shop", List.of("billing.bill")), 1).add(billing, 2);
+    shop = new Shop(server.newDatabase(), "create table bills (id text primary key, customer text)", "test", catalog);
+    install("send: {bills: {to: billing.bill, input: {order: id}}}");
+
+    shop.as("clerk", "insert into bills values ('ann-1', 'ann'), ('bob-1', 'bob')");
+    shop.unpick.startErasing(List.of("shop.bills:customer", "billing"), "ann");
+    shop.unpick.advance(Duration.ofSeconds(3));
+    shop.restartAdapter();
+    shop.settle();
+    shop.unpick.settle();
+    assertThat(shop.unpick.get(points, "bob")).isOne();
+    assertThat(shop.unpick.exists(accounts, "ann")).isFalse();
+  }
+
+  @Test
+  void norIfTheOrderNamesOnlyTheService() throws Exception {
+    orderAndBill("ann", "jam");
+    shop.unpick.erase(List.of("billing"), "ann");
+    shop.restartAdapter();
+    shop.settle();
+    shop.unpick.settle();
+    assertThat(paid()).containsEntry("ann", 50L);
+    boolean isBack = shop.unpick.exists(Billing.INVOICES, "ann/ann");
+    KnownBug.stillBreaks(() -> assertThat(isBack).isFalse());
   }
 
   @Test

@@ -78,11 +78,11 @@ public final class Eras {
 
   /**
    * The era of a database's transaction that is recorded now. It is before each order that still
-   * waits for the database, of which only those for the keys that it sends are listed. One that is
+   * waits for the database. One that is
    * read again keeps its first era.
    */
   public Era ofTransaction(Sync.Entry entry, Stream<String> sent, long now) {
-    List<Long> pending = unnamed.naming(sent);
+    List<Long> pending = unnamed.concerning(sent);
     if (entry.heard() != null && entry.heard() <= heard()) {
       return new Era(entry.heard(), 0, false, pending);
     }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The orders to erase that wait for an attached database to name their rows. */
 public final class UnnamedErasures {
+  private static final int ALWAYS_LISTED = 32;
+
   /**
    * @param named how many rows have been named
    * @param shownTo the journal whose adapter was last given the order
@@ -30,6 +32,8 @@ public final class UnnamedErasures {
 
   /** The stamps of the orders that name each key, or null if the orders have changed. */
   private @Nullable Map<String, List<Long>> stampsByKey;
+
+  private List<Long> firstStamps = List.of();
 
   UnnamedErasures(Staging staging) {
     orders =
@@ -92,22 +96,24 @@ public final class UnnamedErasures {
         .anyMatch(it -> it.value().part.stamp() < micros);
   }
 
-  /** The stamps of the orders that name any of some keys, oldest first. */
-  List<Long> naming(Stream<String> keys) {
+  /**
+   * The stamps of the orders that may concern a transaction which sends some values, oldest first.
+   * Each of its calls carries them, so of a long backlog only those that name a value are added.
+   */
+  List<Long> concerning(Stream<String> values) {
     if (stampsByKey == null) {
       stampsByKey = new HashMap<>();
-      for (var found : orders.all(Tables.Meta.ERASURE_PARTS)) {
-        Part order = found.value().part;
+      List<Part> all =
+          orders.all(Tables.Meta.ERASURE_PARTS).stream().map(it -> it.value().part).toList();
+      firstStamps = all.stream().limit(ALWAYS_LISTED).map(Part::stamp).toList();
+      for (Part order : all) {
         for (String key : order.keys()) {
           stampsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(order.stamp());
         }
       }
     }
-    return keys.map(stampsByKey::get)
-        .filter(Objects::nonNull)
-        .flatMap(List::stream)
-        .distinct()
-        .sorted()
-        .toList();
+    Stream<Long> naming =
+        values.map(stampsByKey::get).filter(Objects::nonNull).flatMap(List::stream);
+    return Stream.concat(firstStamps.stream(), naming).distinct().sorted().toList();
   }
 }
