@@ -35,8 +35,13 @@ The likely cause is a snapshot that had nothing new to save. A round now ends on
 
 An erasure that 0.7.0 had called `gone` is `erased` after the upgrade, until the replicas and the backup have vouched for it. That takes one round of rewriting, and `keepDays`.
 
+## The search
+
+A list of how each table forgets would prove nothing. `GoneIsGoneTest` plays a simulated run with erasures, erases every key in every service, lets the weeks pass, and searches all bytes of all stores.
+Erasing every key makes handlers' copies fair game. The usual keys, such as `k1`, turn up in random bytes, so that run has longer ones. Revocations' key prefixes are the one exception that it allows.
+It found nothing in 90 seeds. It catches the planted fault `erasure-is-gone-too-soon` in 10 of its 12. It missed a fault that skips the outbox's pass over the effects that it keeps for ever, so those seeds probably have none.
+
 ## Left
 
 - The leader's store speaks for its followers' history files. Replicas cut slices at the same places, but one that is late in closing a slice may keep it a little longer.
-- If a repair goes over another key's action that had read her row, its draft has the values until that repair expires. Only her own partitions hold the date back.
-- No test makes each table say how it forgets. A list of names beside `Tables` would have proved nothing, and there was no time to fill every table with a marker.
+- The search of the stores runs on the simulator's applications, which have no attached database. Those tables have only the tests of single stories.

@@ -164,6 +164,13 @@ public final class MemoryCluster {
     strandListener = listener;
   }
 
+  void dropListeners() {
+    listeners.clear();
+    dispatchListener = _ -> {};
+    strandListener = _ -> {};
+    network.setTap((_, _, _) -> {});
+  }
+
   void strand(Attempt attempt) {
     strandListener.accept(attempt);
   }

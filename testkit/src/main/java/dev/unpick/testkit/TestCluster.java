@@ -72,6 +72,16 @@ public final class TestCluster {
     cluster = MemoryCluster.start(determinism.watch(catalog), settings);
   }
 
+  private TestCluster(MemoryCluster running) {
+    cluster = running;
+  }
+
+  /** Takes a running cluster over from its listeners. Its handlers' runs are not compared. */
+  public static TestCluster of(MemoryCluster running) {
+    running.dropListeners();
+    return new TestCluster(running);
+  }
+
   /** Starts services with two partitions each, so that keys do not all share one. */
   public static TestCluster of(Service... services) {
     return of(catalogOf(services), Settings.defaults("test"));

@@ -1,23 +1,16 @@
 package dev.unpick.testkit;
 
-import dev.unpick.model.view.Amendment;
-import java.util.Map;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static dev.unpick.testkit.ErasedShop.ACCOUNTS;
 import static dev.unpick.testkit.ErasedShop.BUY;
-import static dev.unpick.testkit.ErasedShop.OWED;
-import static dev.unpick.testkit.ErasedShop.POST;
-import static dev.unpick.testkit.ErasedShop.PRICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.Erasure;
-import dev.unpick.testsupport.KnownBug;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Other keys' actions have read a row that is erased, and are repaired weeks later. */
 class ErasedReadersTest {
@@ -34,7 +27,6 @@ class ErasedReadersTest {
     }
     assertThat(unpick.erasure(erasure).state()).isEqualTo(Erasure.State.GONE);
   }
-
 
   /** The replay of a reinstated action asks for the row, and an amended one has its own record. */
   @ParameterizedTest

@@ -73,7 +73,9 @@ final class ErasedShop {
           .worth(it -> new Money("EUR", it.amount));
   static final EffectKind<Label> STATEMENT = EffectKind.through("post", "statement", Label.class);
   private static final EffectKind<Order> ENTRY =
-      EffectKind.into(ENTER, "entry").reversedBy(ErasedShop::negated).worth(it -> new Money("EUR", it.amount));
+      EffectKind.into(ENTER, "entry")
+          .reversedBy(ErasedShop::negated)
+          .worth(it -> new Money("EUR", it.amount));
 
   final TestCluster unpick =
       TestCluster.of(new Catalog().add(shop(), 2).add(billing(), 2), Settings.defaults("test"));

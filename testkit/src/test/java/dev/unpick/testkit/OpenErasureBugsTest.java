@@ -1,9 +1,5 @@
 package dev.unpick.testkit;
 
-import dev.unpick.model.view.Amendment;
-import java.util.Map;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.unpick.testkit.ErasedShop.ACCOUNTS;
 import static dev.unpick.testkit.ErasedShop.BUY;
 import static dev.unpick.testkit.ErasedShop.OWED;
@@ -12,11 +8,8 @@ import static dev.unpick.testkit.ErasedShop.PRICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.view.Erasure;
 import dev.unpick.testsupport.KnownBug;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Each shows a row of docs/known-issues.md. See journal/bugs/open-bugs-of-erasure.md. */
@@ -52,5 +45,4 @@ class OpenErasureBugsTest {
     var total = RepairView.Total.of(unpick.plan("bot").partitions());
     KnownBug.stillBreaks(() -> assertThat(total.money()).isEmpty());
   }
-
 }

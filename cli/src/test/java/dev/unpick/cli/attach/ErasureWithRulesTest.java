@@ -1,23 +1,23 @@
 package dev.unpick.cli.attach;
 
-import dev.unpick.testsupport.KnownBug;
-import dev.unpick.model.attach.Attached;
-import dev.unpick.model.Catalog;
-import dev.unpick.sdk.Handler;
-import dev.unpick.sdk.Service;
-import dev.unpick.sdk.Endpoint;
-import dev.unpick.sdk.Field;
-import dev.unpick.sdk.Table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.lab.attach.Billing;
 import dev.unpick.lab.attach.ShopSql;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Erasure;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Group;
+import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -102,12 +102,24 @@ class ErasureWithRulesTest extends WithRules {
     Service billing =
         Service.named("billing")
             .tables(accounts)
-            .handler(Handler.of(bill, 1, (it, in) -> it.call("credit", credit, new Credit(in.order().substring(0, 3)))))
-            .handler(Handler.of(credit, 1, (it, in) -> it.row(accounts, in.customer()).upsert().add(points, 1)))
+            .handler(
+                Handler.of(
+                    bill,
+                    1,
+                    (it, in) -> it.call("credit", credit, new Credit(in.order().substring(0, 3)))))
+            .handler(
+                Handler.of(
+                    credit, 1, (it, in) -> it.row(accounts, in.customer()).upsert().add(points, 1)))
             .build();
     shop.close();
-    var catalog = new Catalog().add(Attached.service("shop", List.of("billing.bill")), 1).add(billing, 2);
-    shop = new Shop(server.newDatabase(), "create table bills (id text primary key, customer text)", "test", catalog);
+    var catalog =
+        new Catalog().add(Attached.service("shop", List.of("billing.bill")), 1).add(billing, 2);
+    shop =
+        new Shop(
+            server.newDatabase(),
+            "create table bills (id text primary key, customer text)",
+            "test",
+            catalog);
     install("send: {bills: {to: billing.bill, input: {order: id}}}");
 
     shop.as("clerk", "insert into bills values ('ann-1', 'ann'), ('bob-1', 'bob')");

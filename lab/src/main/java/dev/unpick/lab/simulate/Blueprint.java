@@ -1,5 +1,7 @@
 package dev.unpick.lab.simulate;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -15,6 +17,9 @@ import java.util.stream.IntStream;
 
 /** The names that every generated service has. What its handlers do is up to {@link Scripts}. */
 final class Blueprint {
+  /** For a run whose keys have to be found among any bytes. The verifier's threads inherit it. */
+  static final ThreadLocal<String> KEY_PREFIX = new InheritableThreadLocal<>();
+
   /** Values are few, so that a changed cell often comes right again by itself. */
   static final int VALUES = 5;
 
@@ -102,7 +107,7 @@ final class Blueprint {
   }
 
   static String key(int number) {
-    return "k" + number;
+    return requireNonNullElse(KEY_PREFIX.get(), "k") + number;
   }
 
   static String lineKey(String key, int number) {

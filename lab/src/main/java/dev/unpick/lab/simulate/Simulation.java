@@ -254,6 +254,10 @@ final class Simulation {
         this::handlerStep);
   }
 
+  MemoryCluster cluster() {
+    return cluster;
+  }
+
   /** Has the run tell what happens in it. */
   Simulation traced(Consumer<String> out) {
     trace = Optional.of(new Trace(cluster, repairs, out));

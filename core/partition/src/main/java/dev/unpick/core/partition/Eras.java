@@ -78,8 +78,7 @@ public final class Eras {
 
   /**
    * The era of a database's transaction that is recorded now. It is before each order that still
-   * waits for the database. One that is
-   * read again keeps its first era.
+   * waits for the database. One that is read again keeps its first era.
    */
   public Era ofTransaction(Sync.Entry entry, Stream<String> sent, long now) {
     List<Long> pending = unnamed.concerning(sent);
