@@ -28,6 +28,18 @@ One world is the database as it was. The other has only the transactions that st
 It shares the journal's decoding, the parsed expressions and the meaning of an update's columns with the engine. It has its own arithmetic, joins and net inserts.
 A first pass finds the rows that repairs can have changed, so its memory goes by those, and by a digest for each call.
 
+## What it has caught
+
+Each of these planted faults was applied, and `RulesTest` run. The audit reported all three by itself. No planted fault was run for calls, which `RuleAuditTest` covers by changing the rules after the fact.
+
+| Fault | It said |
+|---|---|
+| `rule-takes-todays-value` | `is given 120 in lines.pence of a,0, and its rule gives 100` |
+| `sum-forgets-deleted-rows` | `keeps 250 in orders.total of a unasked, and its rule gives 300` |
+| `rule-counts-unchecked` | `is given 110 in lines.pence of early,0, though its rule does not explain the 90 that it wrote` |
+
+It reports nothing in any other test with rules. Its time and memory on a large journal have not been measured.
+
 ## What it cannot see
 
 - A charge that another cluster has made too, since it has only one cluster's copy.

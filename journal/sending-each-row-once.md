@@ -53,7 +53,7 @@ Transactions were ordered by their last writes. That is right for each row, but 
 **It leaves** the moment between that turn and the commit's becoming visible, which is the flush of the log, or the life of a prepared transaction. An order that both reads and ends within it is unexplained, and the repair's `unseen-readers` question lists it.
 
 A replica, and a transaction that has been made read-only, take no such turn, since it failed them (N5306, N5307). So each turn records who is still open, and `MissedTurns` puts such a writer behind the last turn that it outlasted.
-That leaves readers which take no turn, since they write no table that a rule joins, and those under repeatable read, whose snapshots are too old to prove anything.
+That leaves readers which take no turn, since they write no table that a rule joins, and those under repeatable read, whose snapshots are too old to prove anything. [A later fix](bugs/an-order-behind-a-commit.md) closed the second, and most of the moment before a commit shows.
 
 **It costs** the application one more insert, delete and insert for each such transaction. This is the server process's CPU time in milliseconds, with the guide's rules, on PostgreSQL 15.
 The databases took turns in a shuffled order, on a machine that others kept busy. Each figure is the median of three rounds, and the last column also has this release's other changes to the triggers.
@@ -86,6 +86,17 @@ With no turn at all, an earlier round of the third had 53%, 51% and 63%. What is
 | One step in place of two (38% for one update, with no cleaning up) | `SET CONSTRAINTS` and the application's deferred checks would come after the turn |
 | A trigger for each statement | It does not fire for a write through a parent table |
 | No turn for an update that changes no column that a rule reads | It needs a function for each table that names its columns, and so fails writes after a migration that no event trigger saw. It would help no order. Not built |
+
+### What the later fixes cost
+
+A pool's trigger then got a [condition](bugs/a-name-for-each-row.md), the capture a [test for subscriptions](bugs/N6503-a-subscriber-charges-again.md), and a repeatable read's turn its own look at who is open.
+This is the server process's CPU time in milliseconds for a pool's transaction with one update, on PostgreSQL 15. Each figure is the median of five shuffled rounds of 2,000, with their range. The machine had about three runnable threads for each core, so only the last row's rise is clear of the noise.
+
+| The table | Not attached | 0.7.0 | Before them | Now |
+|---|---|---|---|---|
+| Has no rule | 0.07 (0.06 to 0.11) | 0.09 (0.08 to 0.19) | 0.13 (0.08 to 0.22) | 0.15 (0.11 to 0.22) |
+| Is read by a rule | 0.08 (0.05 to 0.09) | 0.11 (0.09 to 0.18) | 0.17 (0.14 to 0.26) | 0.19 (0.13 to 0.28) |
+| The same, under repeatable read | 0.06 (0.05 to 0.12) | 0.12 (0.06 to 0.18) | 0.17 (0.14 to 0.25) | 0.29 (0.22 to 0.37) |
 
 The old trigger's table had the name of a sequence of 0.5.0. In a database that came from that release, it was therefore never made. The new one has another name.
 
