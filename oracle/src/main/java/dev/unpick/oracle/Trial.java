@@ -74,11 +74,11 @@ final class Trial {
   }
 
   /**
-   * Makes the recorded run again, to check it. What it replaces is no read, so the verdict on its
-   * size stands once a repair has been at its key.
+   * Makes the recorded run again, with the code of its time, to check it. What it replaces is no
+   * read, so the verdict on its size stands once a repair has been at its key.
    */
   Run repeat(boolean keyIsRevised) {
-    Code code = code(input);
+    Code code = code(deployed.choose(subject, 0, input), deployed.goesByNumber(subject, 0));
     if (code.presence() != Presence.LOADED || (keyIsRevised && first.wasTooLarge())) {
       return first;
     }
