@@ -58,7 +58,9 @@ An outside check, by a model, met it in one of three resumes of an ordinary run 
 A lost page may hold the next version of the revocation log, so a block cannot take one. The order goes to every partition with the question for its pages, and bars its agents until the next directive.
 A partition ignores it if it knows the author to be revoked. It also hands the order back after a second resume.
 
-Bars could also let a block overtake a page that is slow to be copied. That was not built: with 19 of 20 nodes just killed, the rest of 2,000 partitions refuse the agent within 400 ms all the same.
+Bars also let a block overtake a page that is slow to be copied. At first that seemed needless: with 19 of 20 nodes just killed, the rest of 2,000 partitions refuse the agent within 400 ms all the same.
+Then an outside check, by a model, saw a block take 5.7 s on a crowded machine, while two orders of 3.5 MB were in flight. Pages are copied in order, so that may have been the cause.
+A block that has waited for 100 ms is now sent ahead as a bar. Its confirmation still waits. That case was not timed again.
 
 ### Erasure
 
@@ -104,5 +106,6 @@ A lone decision has no such mark. After a gap, one that waits for its turn can b
 ## What is left
 
 - A restore to uneven times could rebuild too, when the coordinator is the one that lags. It does so only if a rebuilding was under way at its time.
+- A webhook's progress is not in pages, so its events of the lost time come again under new ids.
 - Keepers are chosen on different leaders' nodes, since the machine does not know where replicas are.
 - A keeper has no bound on its pages but their age.

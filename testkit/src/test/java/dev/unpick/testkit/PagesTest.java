@@ -124,6 +124,29 @@ final class PagesTest {
   }
 
   @Test
+  void butItsAgentIsRefusedIfThatTakesLong_thoughEarlierDirectivesStillArrive() {
+    var shop = new Shop(12);
+    shop.run(1000);
+    Network.Hold first = shop.cluster.network().hold((_, to) -> to == Catalog.COORDINATOR);
+    shop.submitRevocation("elf");
+    shop.run(20);
+    shop.cluster.partitions().forEach(it -> it.holdCommits(true));
+    List<Reply> replies = shop.submitRevocation("bot");
+    shop.run(150);
+    first.release();
+    Network.Hold second = shop.cluster.network().hold((_, to) -> to == Catalog.COORDINATOR);
+    shop.cluster.partitions().forEach(it -> it.holdCommits(false));
+    shop.run(20);
+
+    assertThat(shop.countRefusing("bot")).isEqualTo(12);
+    second.release();
+    shop.run(1000);
+    shop.unpick.discard(((Reply.Repairs) replies.getFirst()).repairs().getFirst());
+    shop.unpick.unblock("bot");
+    assertThat(shop.countRefusing("bot")).isZero();
+  }
+
+  @Test
   void anOrderIsNotConfirmedWhilePartitionsSpeakButTakeNoPage() {
     var shop = new Shop(2);
     shop.run(1000);

@@ -81,7 +81,8 @@ record BackupRoutes(BackupAgent agent, Catalog catalog, Groups groups, AuditRout
     Backups.Release order = exchange.body(Backups.Release.class);
     var _ = exchange.author(order.reason());
     RestoreStatus status = ask(exchange, Catalog.COORDINATOR, SHOW).status();
-    if (!status.held()) {
+    // A coordinator that was started empty knows of no restore, but the partitions may.
+    if (!status.held() && (status.restoredMicros() != 0 || !isHeldInAPartition(exchange))) {
       return status;
     }
     if (!status.revocations().isEmpty() && !Boolean.TRUE.equals(order.withoutRevocations())) {
@@ -102,6 +103,14 @@ record BackupRoutes(BackupAgent agent, Catalog catalog, Groups groups, AuditRout
         .toList()
         .forEach(replies -> orThrow(replies.join().getFirst()));
     return ask(exchange, Catalog.COORDINATOR, release).status();
+  }
+
+  private boolean isHeldInAPartition(Exchange exchange) {
+    return IntStream.rangeClosed(1, catalog.partitionCount())
+        .mapToObj(partition -> Vouched.ask(groups, partition, exchange.identity(), SHOW))
+        .toList()
+        .stream()
+        .anyMatch(reply -> orThrow(reply.join()).status().held());
   }
 
   private Reply.Restored ask(Exchange exchange, int group, RestoreCommand command) {

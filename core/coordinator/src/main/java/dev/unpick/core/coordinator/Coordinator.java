@@ -238,7 +238,12 @@ public final class Coordinator implements Machine {
       copying.expect(ticket, command);
     }
     if (command instanceof Control control) {
+      long before = repairStore.revocations().lastBlockChange();
       if (desk.submit(ticket, control, now)) {
+        long version = repairStore.revocations().lastBlockChange();
+        if (copying != null && version != before && control instanceof Control.Revoke order) {
+          copying.noteBlock(order, version, now);
+        }
         schedule();
       }
       return;

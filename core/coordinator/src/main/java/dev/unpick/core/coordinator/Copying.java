@@ -3,6 +3,7 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.books.BookMessage;
+import dev.unpick.core.books.EarlyOrder;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Outputs;
@@ -51,6 +52,9 @@ final class Copying {
   private final Listening listening;
   private final UncopiedPages pages;
   private final Keepers keepers;
+  private final Reports reports;
+  private final long tenure;
+  private final HeldBlocks blocks = new HeldBlocks();
 
   /** The tickets of this drain whose answers confirm nothing of the books. */
   private final Set<Long> questions = new HashSet<>();
@@ -64,6 +68,8 @@ final class Copying {
   Copying(Staging staging, Outputs post, Reports reports, long tenure, long restore, long now) {
     this.staging = staging;
     this.post = post;
+    this.reports = reports;
+    this.tenure = tenure;
     listening = reports.listening();
     pages = new UncopiedPages(staging.store(), tenure, restore);
     keepers = new Keepers(pages, reports.partitions().size());
@@ -76,6 +82,12 @@ final class Copying {
     if (!isOrder(command)) {
       questions.add(ticket);
     }
+  }
+
+  /** An order has just blocked some agents, in this version of the revocation log. */
+  void noteBlock(Control.Revoke order, long version, long now) {
+    var logged = new EarlyOrder.Logged(tenure, version);
+    blocks.add(new EarlyOrder(0, now, List.of(), order.asGiven(), logged));
   }
 
   private static boolean isOrder(Command command) {
@@ -138,6 +150,7 @@ final class Copying {
       batch = pages.add(batch, batch.id() == named, lineage, now);
     }
     var leaving = new ArrayList<>(keepers.send(post, lineage, listening.at(now)));
+    leaving.addAll(blocks.send(pages, reports.partitions(), now));
     releaseMessages(leaving);
     stamp.run();
     Ready made = post.drain(batch);

@@ -212,7 +212,7 @@ final class Rebuilding implements Machine {
       FirstAnswers.requireUnrevoked(order.author(), revocations::isBlocked);
       PrincipalOrders.check(order, catalog);
       EarlyBlocks.requireRoom(saved, order);
-      add(new EarlyOrder(state.lineage, now, Authority.namesOf(order.author()), order), now);
+      add(new EarlyOrder(state.lineage, now, Authority.namesOf(order.author()), order, null), now);
     }
   }
 

@@ -256,7 +256,7 @@ final class CoordinatorClient {
       reportAgain();
       return;
     }
-    directed(now);
+    directed(directive.version(), now);
     var _ = lastRestore.takeLaterOrders();
     storedCallees = directive.callees();
     furthestClock = directive.furthestClock();
@@ -350,16 +350,16 @@ final class CoordinatorClient {
 
   void hear(Frame.Unchanged directive, long now) {
     if (directive.last().equals(followed)) {
-      directed(now);
+      directed(followed, now);
     } else {
       parts.post().send(Catalog.COORDINATOR, new Frame.Missed());
     }
   }
 
-  private void directed(long now) {
+  private void directed(Version directive, long now) {
     gossip.directed(now);
     parts.erased().eras().directed(now);
-    parts.bars().lift();
+    parts.bars().lift(directive.tenure());
   }
 
   /** Partitions that a wrong clock has left far ahead would refuse this one's receipts as stale. */

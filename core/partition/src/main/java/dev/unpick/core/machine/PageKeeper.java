@@ -58,6 +58,8 @@ final class PageKeeper {
         fencedAt = now;
         parts.bars().add(ask.orders());
         answer(ask);
+      } else if (frame instanceof Frame.Books(BookMessage.Bar bar)) {
+        parts.bars().add(bar.orders());
       }
     }
     return true;
@@ -92,7 +94,9 @@ final class PageKeeper {
       byte[] last = new Key(found.getLast().place(), found.getLast().id()).bytes();
       next = Arrays.copyOf(last, last.length + 1);
     }
-    var others = parts.bars().orders().stream().filter(it -> it.lineage() != ask.lineage());
+    var others =
+        parts.bars().orders().stream()
+            .filter(it -> it.logged() == null && it.lineage() != ask.lineage());
     var answer = new BookMessage.Found(ask.lineage(), ask.from(), found, next, others.toList());
     parts.post().send(Catalog.COORDINATOR, new Frame.Books(answer));
   }

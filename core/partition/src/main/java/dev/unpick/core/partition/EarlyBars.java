@@ -13,9 +13,8 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * The agents that were revoked while a resumed coordinator was getting its books back. Its lost
- * pages may have had the next versions of the revocation log, so these are kept beside the log,
- * until the coordinator directs this partition again.
+ * The agents of {@link EarlyOrder}s. The revocation log may only have what pages have, so these are
+ * kept beside it until a directive has brought them, or shown that they are refused or lost.
  */
 public final class EarlyBars {
   private static final Codec<List<EarlyOrder>> ORDERS =
@@ -43,9 +42,19 @@ public final class EarlyBars {
     set(Stream.concat(orders.get().stream(), more.stream()).distinct().toList());
   }
 
-  /** The revocation log now has those that the coordinator has taken. */
-  public void lift() {
-    set(List.of());
+  /** A leader has directed this partition. Its directive may be older than its own last bars. */
+  public void lift(long tenure) {
+    if (!orders.get().isEmpty()) {
+      set(orders.get().stream().filter(it -> isOf(tenure, it) && !isInTheLog(it)).toList());
+    }
+  }
+
+  private static boolean isOf(long tenure, EarlyOrder order) {
+    return order.logged() != null && order.logged().tenure() == tenure;
+  }
+
+  private boolean isInTheLog(EarlyOrder order) {
+    return order.logged() != null && order.logged().version() <= log.version();
   }
 
   private void set(List<EarlyOrder> next) {
@@ -61,8 +70,9 @@ public final class EarlyBars {
       barredIn = log.version();
       var names = new TreeSet<String>();
       for (EarlyOrder each : orders.get()) {
-        if (each.authority().stream()
-            .noneMatch(name -> names.contains(name) || log.current().isBlocked(name))) {
+        if (!isInTheLog(each)
+            && each.authority().stream()
+                .noneMatch(name -> names.contains(name) || log.current().isBlocked(name))) {
           each.order().revocations().forEach(it -> names.add(it.principal()));
         }
       }

@@ -37,6 +37,9 @@ public sealed interface BookMessage {
   record Found(long lineage, byte[] from, List<Sheet> sheets, byte[] next, List<EarlyOrder> orders)
       implements BookMessage {}
 
+  /** Has a partition refuse some agents ahead of the directive that blocks them. */
+  record Bar(List<EarlyOrder> orders) implements BookMessage {}
+
   static void write(Encoder out, BookMessage message) {
     switch (message) {
       case Keep it ->
@@ -47,6 +50,7 @@ public sealed interface BookMessage {
               .number(it.lineage)
               .bytes(it.from)
               .list(it.orders, EarlyOrder.CODEC.writer());
+      case Bar it -> out.number(4).list(it.orders, EarlyOrder.CODEC.writer());
       case Found it ->
           out.number(3)
               .number(it.lineage)
@@ -70,6 +74,7 @@ public sealed interface BookMessage {
               in.list(Sheet.CODEC.reader()),
               in.bytes(),
               in.list(EarlyOrder.CODEC.reader()));
+      case 4 -> new Bar(in.list(EarlyOrder.CODEC.reader()));
       default -> throw Decoder.unknown("message about pages", tag);
     };
   }
