@@ -736,3 +736,33 @@ It did not read the changes to planted faults, to `Plot`, or to most tests that 
 |---|---|---|
 | `WithheldResultsTest.aPlanHoldsAtWhatHasBeenApprovedSinceItWasDrafted` | The card has 11 while the decision is open, and 13 after `keep`. It had demanded 13 at once | That charge left past an open decision about its own action, which is [N6301](bugs/N6301-refund-leaves-on-an-old-review.md) |
 | Six cases of `ChangesTest` | An item whose amended number a repair has changed is asked about | [That number may be its id](bugs/amended-numeric-id-passes-on.md) |
+
+## Mending what that reading found
+
+One model made these changes, and **no second reader has checked them.** Each names what it was seen to catch.
+
+| Check | Now | Seen to catch |
+|---|---|---|
+| The oracle's `Erasures.place` | An erasure's action has its order's stamp. An added call lies behind an erasure that its request awaited, and behind none that was ordered later. Only between those does the record say | `added-call-passes-an-erasure` and `added-call-outlives-an-erasure`, which the old oracle passed |
+| The oracle's mark on a late action | Worked out from the same stamp. A call that has moved keeps its mark | `erasure-spares-late-calls`, in `SidesOfAnErasureTest` |
+| The oracle's `Trial` | A guessed item passes only in a repair that was ordered before any request with an era | A forged guess, in `AmendedLinesTest`, which the old oracle passed |
+| The oracle's `AmendedInput` | It has its own rule, `ListItems`. The engine's result only chooses where that allows two | Two wrong results, in `AmendedInputTest`. In 20,000 random cases it allows what the engine does |
+| The oracle's `Calls` (K458) | A call whose input it takes on the engine's word counts as left out, so `verify` says `incomplete` | `RestoredCallTest` |
+| `WaitingEffects` | The excuse is gone. A waiting effect's note was never hidden | `erased-effect-names-no-reason`, at seed 307 |
+| `LimitsHold` | After an approval has ended, no more is compensated than had been granted by then | `ended-approval-still-grants`, at seed 53 |
+| `ReviewsEnd` | Only a page that is further than its partition's last earns time | `ReviewsEndTest` |
+| `RevokedAgentsAreBlocked` (K460) | It skips only what a resume commits while the group has no leader | `RevokedAgentsAreBlockedTest` |
+| `OrderOfCommitsTest` | An ordinary role makes the correction, but for the replica's | No fault was planted |
+
+These were changed after right runs had failed them:
+
+| Check | Change | Why |
+|---|---|---|
+| `StateEqualsSerialReplay`, `CellsSwitchWhole` | A repair may be done while its overtaker waits for an absent partition. The overtaker's keys are judged when that is done | [The manual allows it](bugs/seeds-after-the-speed-work.md#the-repair-ahead-ended-first) |
+| `MoneyStartsFromTheLedger` | A repair may count from nothing if the ledger's very next entry is that reversal | [It was on its way](bugs/seeds-after-the-speed-work.md#money-from-a-reversal-on-its-way) |
+| `ErasedStaysErased` | It reads the whole listing | It kept one erasure for each reason, and so missed one of two |
+| `LiveWritesContinue` | An agent may be refused once its revocation has reached a rebuilding coordinator | That block comes before its repair |
+| `RevokedAgentsAreBlocked` | A request follows an order by time as well as by number | An unconfirmed order can be lost, and its number used again |
+| `PaymentStory` | A record with no rulings need not be settled | Each resume leaves one, with its question |
+
+`Setbacks` now gives half of the coordinator's resumes from a follower a gap in its pages, where partitions may be resumed too. So seeds of `--losses` have another course.

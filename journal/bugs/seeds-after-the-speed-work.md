@@ -30,3 +30,19 @@ It was done before the ledger had the reversal, so the check knew only 1 and 3. 
 ## Outages
 
 Of 600 fresh seeds of `--outages` from 9100000, one failed `OutagesHoldUpLittle`: [a returned partition was left out of every round](returned-partition-left-out-of-every-round.md).
+Before that fix, 1,303 more from 9200000 had four such failures. With it, three of those pass.
+
+## Fresh seeds since
+
+| Commit | Mode | Seeds | Failed |
+|---|---|---|---|
+| 03854e10f, with the stricter oracle | `--erasures` | 400 | 9300167, a wait. 9300282, a mistake of the new oracle's, since mended |
+| 870576b22, with the stricter checks | `--erasures` | 250 | None |
+| 870576b22 | All | 400 | 9400344, slow. 9400055, a mistake of `ErasedStaysErased`, since mended |
+| 870576b22 | `--restarts`, `--losses`, `--overtaking` | 100, 300, 46 | None |
+| ad8897dfe | Only the coordinator resumed | 300 | None |
+| After b5b6e9218 | The same, also from a replaced leader | 250 | Two mistakes of the checks, since mended |
+FINAL
+
+None gave a wrong answer. **Slow:** in 9400344 a hot row's replay is [no quicker than its traffic](../slow-seeds.md).
+**A wait:** "A fence lasts", in 9201081, 9300167 and seed 52 of `--outages`. Only the last was traced. Its write reads a wrong value that only waits with a held one, which is a known issue.

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -245,8 +246,14 @@ final class Calls {
       return call.offered();
     }
     Sent sent = action.position().isLive() ? arrive(partition, action, origin) : null;
-    if (exemptions.hasExpiredParent(action)
-        || (sent != null && exemptions.mayBeAheadOfParent(call, sent.call))) {
+    if (exemptions.hasExpiredParent(action)) {
+      return call.offered();
+    }
+    if (sent != null
+        && !Objects.equals(sent.input, call.offered())
+        && exemptions.mayBeAheadOfParent(call, sent.call)) {
+      // Its input is taken on the engine's word, so a report must not pass it as checked.
+      var _ = findings.exempt(call, Oracle.Exemption.UNDER_REPAIR);
       return call.offered();
     }
     return sent == null ? null : sent.input;

@@ -89,7 +89,9 @@ final class RestoredCallTest {
 
     shop.goBackTo(undone);
 
-    assertThat(checkBeside(back, repairs).examples()).isEmpty();
+    Report report = checkBeside(back, repairs);
+    assertThat(report.examples()).isEmpty();
+    assertThat(report.exempt()).containsEntry(Oracle.Exemption.UNDER_REPAIR, 1L);
   }
 
   @Test

@@ -24,7 +24,6 @@ record Caveats(
           "The stores hold the requests and the orders as they were given",
           "An action whose input and reads are unchanged had the results that it recorded",
           "The cluster's jars, which ran in the replay's process, left the replay alone",
-          "Unpick's own code finds an amended item of a list that has both moved and changed",
           "Receivers did what they confirmed, and only once",
           "Unpick's own code decodes the stores, the orders and the effects' statuses");
 
