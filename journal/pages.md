@@ -53,6 +53,11 @@ An outside check, by a model, met it in one of three resumes of an ordinary run 
 | Write an undo only once a commit is late | It misses a leader that is killed, or whose host takes no more batches |
 | **Write an undo with each page, and delete it once that is committed** | Chosen. It costs a read for each change, so a page of over 2,048 changes has none, nor one that clears a range |
 
+### A side that is chosen
+
+If an operator chooses one of two histories, the other's pages may follow the winner's, and would bring its orders back. The coordinator then applies none.
+It tells a choice by the time at which the sides parted. At first a node gave that only for partitions, so the test kit passed and `ChosenOrdersTest` failed.
+
 ### Blocks while the books are fetched
 
 A lost page may hold the next version of the revocation log, so a block cannot take one. The order goes to every partition with the question for its pages, and bars its agents until the next directive.
@@ -87,6 +92,8 @@ Three real nodes with 24 partitions, on 8 cores of a crowded machine. Each run h
 | With pages | 31 (47), 34 (52) | 37 (51), 39 (54) | 46 (65), 49 (67) |
 
 So a block takes about one commit longer. That was before the undos. No large repair was timed, and nothing on many machines.
+
+Counted in memory, a repair of the `exchange` scenario takes 13 frontiers, and 12 if no directive waits. One of `tpcc` takes 8, and 11.
 
 The real 4ce618cff was upgraded, an agent revoked and a key erased. 4ce618cff then restored a time before the switch, named the revocation, and erased the key again.
 

@@ -84,14 +84,22 @@ class RevokedOperatorTest {
       assertThat(resume(shop, madeAnHourEarlier(fresh, shop), 0, "n2\",\"n3"))
           .contains("made in the last 5 minutes");
       assertThat(resume(shop, fresh, 0, "n2\",\"n3")).contains("replicas");
+      // The coordinator shows its books once every partition has given back what it keeps.
+      for (int partition = 1; partition <= 3; partition++) {
+        assertThat(resume(shop, fresh, partition, "n2\",\"n3")).contains("replicas");
+      }
 
       List<AuditEntry> entries = List.of();
-      while (entries.isEmpty()) {
+      while (entries.size() < 4) {
         entries = client.operator(fresh).audit(Long.MAX_VALUE, 10).join();
       }
       assertThat(entries)
           .extracting(AuditEntry::detail)
-          .containsExactly("coordinator without n2, n3");
+          .containsExactlyInAnyOrder(
+              "coordinator without n2, n3",
+              "shop/0 without n2, n3",
+              "shop/1 without n2, n3",
+              "sales/0 without n2, n3");
     }
   }
 

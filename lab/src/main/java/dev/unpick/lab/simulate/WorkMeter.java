@@ -8,12 +8,15 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.BatchCodec;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster in memory that counts what its repairs cost. It never looks at the time. */
@@ -55,7 +58,20 @@ public final class WorkMeter {
                 () -> handlerEntries++));
     unpick.settleAfterEachWrite(false);
     cluster = unpick.cluster();
-    cluster.onCommit((_, batch) -> weigh(batch));
+    cluster.onCommit((group, batch) -> weigh(withoutPages(group, batch)));
+  }
+
+  /**
+   * The copies of the coordinator's books cost the same for any repair, and would hide a square.
+   */
+  private static Batch withoutPages(int group, Batch batch) {
+    Predicate<Batch.Put> isOfPages =
+        group == Catalog.COORDINATOR
+            ? it ->
+                it.space() == Spaces.UNCOPIED_PAGES
+                    || (it.space() == Spaces.CONTROL && it.key()[0] == Tables.Control.PAGE_UNDOS)
+            : it -> it.space() == Spaces.KEPT_PAGES;
+    return batch.withPuts(batch.puts().stream().filter(isOfPages.negate()).toList());
   }
 
   public TestCluster unpick() {

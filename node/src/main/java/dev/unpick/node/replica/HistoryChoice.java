@@ -90,7 +90,10 @@ final class HistoryChoice {
   }
 
   /** The losers may have sent outside effects at any time since, also while the winner served. */
-  private static long partedMicros(int group, List<Choice.Dropped> dropped) {
+  private long partedMicros(int group, List<Choice.Dropped> dropped) {
+    if (group == Catalog.COORDINATOR) {
+      return clock.millis() * 1000; // It has no actions, but must not take the losers' pages.
+    }
     return dropped.stream()
         .filter(it -> it.group() == group)
         .mapToLong(Choice.Dropped::sinceMicros)
