@@ -15,6 +15,7 @@ All runs had the defaults, on ten cores that other work also used. The machine's
 | 4ce618cff, with a backup and the way back | 1666112902 | 3.0 s | 6.6 s | Not read | Right |
 | This release | 2800124518 | 6.8 s | **25.6 s** | Not measured. A build and a simulator also ran on those cores | **Failed** for that wait |
 | This release | 724027722 | 3.0 s | 6.3 s | 2.3 s | Right |
+| 4ce618cff, to 937de495b | 13483657 | 2.7 s | 6.6 s | Not read | Right |
 
 No write was unserved in any, and the oracle found nothing. The profiled run went like this:
 
@@ -46,4 +47,4 @@ An upgrade still needs cores. With under half of what these runs had, cold leade
 
 - **The way back** is now part of it. After the verdict the later release changes a row, revokes an agent and erases a key. The real 4ce618cff then restored a time before the switch from the same backup, with the old row, the block and the erasure.
 - **It could miss the switch.** Waits were measured from after the orders that follow the upgrade's. In the run with no cache the nodes had switched by then. They are now measured from before that order. Each run in the table had measured its switch.
-- **K308.** It held every repair from before the upgrade to its values only. From 0.7.0 on they are judged by today's rules, open plans and holds too. That was right for `lab/upgrade/run 4ce618cff` with 600,000 actions (seed 1853114819), and for both runs from this release.
+- **K308.** It held every repair from before the upgrade to its values only. From 0.7.0 on they are judged by today's rules, open plans and holds too. That was right for `lab/upgrade/run 4ce618cff` with 600,000 actions (seed 1853114819), and for the last three runs above. `lab/upgrade/run 44460707` was right too, by values (seed 2740925057).
