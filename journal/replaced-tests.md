@@ -762,7 +762,7 @@ These were changed after right runs had failed them:
 | `MoneyStartsFromTheLedger` | A repair may count from nothing if the ledger's very next entry is that reversal | [It was on its way](bugs/seeds-after-the-speed-work.md#money-from-a-reversal-on-its-way) |
 | `ErasedStaysErased` | It reads the whole listing | It kept one erasure for each reason, and so missed one of two |
 | `LiveWritesContinue` | An agent may be refused once its revocation has reached a rebuilding coordinator | That block comes before its repair |
-| `RevokedAgentsAreBlocked` | A request follows an order by time as well as by number | An unconfirmed order can be lost, and its number used again |
+| `RevokedAgentsAreBlocked`, `SlipsAreToldFromEarlierWork` | A request follows an order by time as well as by number | An unconfirmed order can be lost, and its number used again |
 | `PaymentStory` | A record with no rulings need not be settled | Each resume leaves one, with its question |
 
 `Setbacks` now gives half of the coordinator's resumes from a follower a gap in its pages, where partitions may be resumed too. So seeds of `--losses` have another course.

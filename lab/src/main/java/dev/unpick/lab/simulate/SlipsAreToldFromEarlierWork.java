@@ -24,8 +24,9 @@ final class SlipsAreToldFromEarlierWork implements Checker {
    *
    * @param named the principals that orders had named by then
    * @param repairs how many the coordinator had recorded
+   * @param micros the true time, since an unconfirmed repair can be lost and its number used again
    */
-  private record Request(Action action, Origin.Request origin, Set<String> named, int repairs) {}
+  private record Request(Action action, Origin.Request origin, Set<String> named, int repairs, long micros) {}
 
   private final MemoryCluster cluster;
   private final Repairs repairs;
@@ -51,7 +52,7 @@ final class SlipsAreToldFromEarlierWork implements Checker {
       Action action = HistoryCodec.header(append.bytes());
 
       if (action.origin() instanceof Origin.Request origin) {
-        requests.add(new Request(action, origin, named, repairs.all().size()));
+        requests.add(new Request(action, origin, named, repairs.all().size(), cluster.timeline().now()));
       }
     }
   }
@@ -77,8 +78,9 @@ final class SlipsAreToldFromEarlierWork implements Checker {
     require(
         selected || !cancelled || request.named.contains(order.principal()),
         () -> order + " takes earlier work for a slip: " + action);
+    boolean isEarlier = request.repairs < repair || request.micros < repairs.of(repair).createdAt;
     require(
-        request.repairs < repair || cancelled || order.mayHaveSlipped(action),
+        isEarlier || cancelled || order.mayHaveSlipped(action),
         () -> order + " lets a slip stand, unasked: " + action);
   }
 }
