@@ -26,7 +26,8 @@ final class SlipsAreToldFromEarlierWork implements Checker {
    * @param repairs how many the coordinator had recorded
    * @param micros the true time, since an unconfirmed repair can be lost and its number used again
    */
-  private record Request(Action action, Origin.Request origin, Set<String> named, int repairs, long micros) {}
+  private record Request(
+      Action action, Origin.Request origin, Set<String> named, int repairs, long micros) {}
 
   private final MemoryCluster cluster;
   private final Repairs repairs;
@@ -52,7 +53,8 @@ final class SlipsAreToldFromEarlierWork implements Checker {
       Action action = HistoryCodec.header(append.bytes());
 
       if (action.origin() instanceof Origin.Request origin) {
-        requests.add(new Request(action, origin, named, repairs.all().size(), cluster.timeline().now()));
+        requests.add(
+            new Request(action, origin, named, repairs.all().size(), cluster.timeline().now()));
       }
     }
   }

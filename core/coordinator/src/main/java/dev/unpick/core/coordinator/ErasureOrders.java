@@ -33,6 +33,9 @@ import java.util.stream.LongStream;
 
 /** Checks an order to erase, divides it among the partitions, and puts it on record. */
 final class ErasureOrders {
+  /** See {@link FirstAnswers#once}. */
+  static final String KIND = "erase ";
+
   private static final int MAX_LISTED = 1000;
 
   private final Catalog catalog;
@@ -103,7 +106,7 @@ final class ErasureOrders {
     if (id == null) {
       // A hash of the keys would outlast them.
       List<Object> content = List.of(places, keys.size());
-      id = answers.once("erase ", author, content, () -> add(command, places, keys, now).id());
+      id = answers.once(KIND, author, content, () -> add(command, places, keys, now).id());
     }
     return requireSame(erasures.order(id), places, keys);
   }

@@ -12,10 +12,15 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -53,18 +58,33 @@ final class FirstAnswers {
   FirstAnswers(Staging staging, RepairStore repairStore, RollCall rollCall) {
     this.repairStore = repairStore;
     this.rollCall = rollCall;
-    results =
-        staging.table(
-            Spaces.CONTROL,
-            Tables.Control.ORDER_KEYS,
-            key -> new Encoder().text(key).toBytes(),
-            Codec.NUMBER);
+    results = resultsIn(staging);
     refusals =
         staging.table(
             Spaces.CONTROL,
             Tables.Control.REFUSED_ORDERS,
             key -> new Encoder().text(key).toBytes(),
             Codec.json(Refused.class));
+  }
+
+  static StateTable<String, Long> resultsIn(Staging staging) {
+    return staging.table(
+        Spaces.CONTROL,
+        Tables.Control.ORDER_KEYS,
+        key -> new Encoder().text(key).toBytes(),
+        Codec.NUMBER);
+  }
+
+  /** The keys under which a store has the results of one kind of order, by result. */
+  static Map<Long, List<String>> keysByResult(Store store, String kind) {
+    var keys = new HashMap<Long, List<String>>();
+    for (var found : resultsIn(new Staging(store, 0, 1)).all(Tables.Control.ORDER_KEYS)) {
+      String key = new Decoder(Staging.untagged(found.key())).text();
+      if (key.startsWith(kind)) {
+        keys.computeIfAbsent(found.value(), _ -> new ArrayList<>()).add(key);
+      }
+    }
+    return keys;
   }
 
   /** {@link PrincipalOrders} keeps repairs in the same table, by their content alone. */

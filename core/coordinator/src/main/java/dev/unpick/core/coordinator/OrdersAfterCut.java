@@ -164,6 +164,8 @@ public final class OrdersAfterCut {
     var staging = new Staging(restored, 0, 1);
     var own = new Erasures(staging);
     var trail = new AuditTrail(staging);
+    var results = FirstAnswers.resultsIn(staging);
+    Map<Long, List<String>> idempotencyKeys = FirstAnswers.keysByResult(later, ErasureOrders.KIND);
     var known = new HashSet<Long>();
     LongStream.rangeClosed(1, own.lastId()).forEach(id -> known.add(own.order(id).stamp()));
     for (ErasureCommand.Order order : theirs.orders()) {
@@ -178,7 +180,12 @@ public final class OrdersAfterCut {
         continue;
       }
       var author = new Control.Author(order.principal(), order.reason(), "");
-      var _ = trail.add(ErasureOrders.noteOf(author, own.add(order, parts)), order.stamp());
+      ErasureCommand.Order saved = own.add(order, parts);
+      var _ = trail.add(ErasureOrders.noteOf(author, saved), order.stamp());
+      // Otherwise a repeat would be a new order, and take the rows that were written since.
+      idempotencyKeys
+          .getOrDefault(order.id(), List.of())
+          .forEach(it -> results.put(it, saved.id()));
       LastSheet.endChain(staging);
       Batch batch = Objects.requireNonNull(staging.seal());
       commit.accept(batch);
