@@ -255,11 +255,11 @@ begin
       e.by_trigger, e.role, e.label, e.receipts, e.path, e.statement, e.old, e.new, e.abridged);
 end $$;
 
--- Whether this process applies a subscription that brings the publisher's own entries for its changes.
+-- Whether this process applies a subscription, and that or another brings the publisher's own entries.
 create or replace function unpick.gets_entries() returns boolean language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
-  return exists (select from pg_stat_get_subscription(null) worker join pg_subscription_rel on srsubid = worker.subid
-    where srrelid = 'unpick.small_entries'::regclass and worker.pid = pg_backend_pid());
+  return exists (select from pg_subscription_rel where srrelid = 'unpick.small_entries'::regclass)
+    and exists (select from pg_stat_get_subscription(null) worker where worker.pid = pg_backend_pid());
 end $$;
 
 -- For the writer of a tuple that seems no older than this transaction. A frozen one may seem to be in the future.

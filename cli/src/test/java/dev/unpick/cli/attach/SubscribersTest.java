@@ -6,6 +6,7 @@ import dev.unpick.lab.attach.ShopSql;
 import dev.unpick.postgres.Sql;
 import java.net.URI;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +20,7 @@ class SubscribersTest extends WithRules {
       value = {
         "table bills                                     | false",
         "table bills, unpick.inbox, unpick.small_entries | false",
+        "table bills; table unpick.inbox, unpick.small_entries | false",
         "table bills, unpick.inbox, unpick.small_entries | true"
       })
   void aReplicatedBillIsRecordedOnce(String published, boolean copied) throws Exception {
@@ -28,15 +30,21 @@ class SubscribersTest extends WithRules {
       shop.settle();
       URI address = URI.create(blueUrl.substring("jdbc:".length()));
       String name = address.getPath().substring(1);
-      blue.admin.script("create publication move for " + published);
+      List<String> shares = List.of(published.split(";", -1));
+      for (int share = 0; share < shares.size(); share++) {
+        blue.admin.script("create publication move%d for %s".formatted(share, shares.get(share)));
+      }
       String bill = "insert into bills values ('b', 'ann', null, 100)";
       if (copied) {
         blue.as("clerk", bill);
       }
-      blue.admin.texts("select pg_create_logical_replication_slot(?, 'pgoutput')", name);
-      shop.admin.script(
-          "create subscription %s connection 'host=127.0.0.1 port=%d dbname=%1$s user=test' publication move with (create_slot = false, copy_data = %3$s)"
-              .formatted(name, address.getPort(), copied));
+      for (int share = 0; share < shares.size(); share++) {
+        blue.admin.texts(
+            "select pg_create_logical_replication_slot(?, 'pgoutput')", name + "_" + share);
+        shop.admin.script(
+            "create subscription %s_%d connection 'host=127.0.0.1 port=%d dbname=%1$s user=test' publication move%2$d with (create_slot = false, copy_data = %4$s)"
+                .formatted(name, share, address.getPort(), copied));
+      }
       try {
         if (!copied) {
           blue.as("clerk", bill);
@@ -45,7 +53,9 @@ class SubscribersTest extends WithRules {
           Thread.sleep(50);
         }
       } finally {
-        shop.admin.script("drop subscription " + name);
+        for (int share = 0; share < shares.size(); share++) {
+          shop.admin.script("drop subscription " + name + "_" + share);
+        }
       }
       assertThat(
               shop.admin.texts(
@@ -57,8 +67,10 @@ class SubscribersTest extends WithRules {
 
   private static boolean hasCaughtUp(Sql green) throws SQLException {
     return green.number(
-            "select count(*) from bills where not exists (select from pg_subscription_rel where"
-                + " srsubstate not in ('r', 's'))")
+            "select count(*) from bills where (exists (select from unpick.waiting where role ="
+                + " 'clerk') or not exists (select from pg_subscription_rel where srrelid ="
+                + " 'unpick.inbox'::regclass)) and not exists (select from pg_subscription_rel"
+                + " where srsubstate not in ('r', 's'))")
         == 1;
   }
 }
