@@ -321,12 +321,12 @@ final class PagesTest {
   @Test
   void aWebhookThatWasRemovedStaysSo_andOneThatWasAddedIsAskedFor() {
     var shop = new Shop(2);
-    shop.cluster.call(shop.coordinator, addition(shop, "removed"));
-    shop.cluster.call(shop.coordinator, addition(shop, "kept"));
+    shop.cluster.call(shop.coordinator, addition("removed"));
+    shop.cluster.call(shop.coordinator, addition("kept"));
     Group.Point point = shop.coordinator.point();
     shop.cluster.call(
         shop.coordinator, new WebhookCommand.RemoveWebhook(shop.unpick.author(), "removed"));
-    Command added = addition(shop, "added");
+    Command added = addition("added");
     shop.cluster.call(shop.coordinator, added);
 
     shop.coordinator.resumeFrom(point);
@@ -345,7 +345,7 @@ final class PagesTest {
     assertThat(shop.unpick.placesOf("whsec_")).singleElement().asString().startsWith("coordinator");
   }
 
-  private static Command addition(Shop shop, String name) {
+  private static Command addition(String name) {
     var endpoint = new WebhookEndpoint(name, "unused", "unused", List.of(), "whsec_" + name);
     return new WebhookCommand.AddWebhook(new Control.Author("olga", "Alerts", name), endpoint);
   }
