@@ -51,7 +51,7 @@ An undo of `orders.customer: 7 -> null` points at a customer who is gone, so the
 | Erase the row's history too | Its cells would go, and no repair would reach what is derived from them, as in N6502 |
 | **Assign the column its present value** | Chosen, and the only one built. Both folds already leave a cell that was set later, and a person is asked |
 
-It is done only if the row still has the value that took it from her. A row that one agent moved twice is still refused, loudly.
+At first it was done only if the row still had the value that took it from her. Two moves by one agent then gave it back (N6701). Now the undo of any earlier move of such a row is asked about too. A row that has been deleted since cannot be written, and is still open.
 
 ## Keys that another row has taken
 

@@ -41,22 +41,26 @@ public final class KnownCells {
   /** The rows that have those values now. */
   public Set<RowName> standing(Sql sql, Layouts layouts) throws SQLException {
     var names = new HashSet<RowName>();
-    visit(sql, layouts, (table, _, same) -> same.forEach(it -> names.add(table.layout.nameOf(it))));
+    visit(
+        sql,
+        layouts,
+        (table, slots, known) ->
+            unchanged(table, slots, known).forEach(it -> names.add(table.layout.nameOf(it))));
     return names;
   }
 
   /**
-   * Assigns the values that stand once more, and fires no trigger. A repair leaves a cell that
+   * Assigns those cells their present values, and fires no trigger. A repair leaves a cell that
    * somebody has set since, and asks about that later write.
    */
   public void pin(Sql sql, Layouts layouts) throws SQLException {
     visit(
         sql,
         layouts,
-        (table, slots, same) -> {
+        (table, slots, known) -> {
           sql.run("set local session_replication_role = replica");
           table.assignAgain(
-              same,
+              known,
               table.layout.columns().stream()
                   .filter(it -> slots.contains(it.slot()) && !it.generated())
                   .toList());
@@ -72,7 +76,7 @@ public final class KnownCells {
       }
       try {
         var table = new LiveTable(sql, layout);
-        visitor.visit(table, columns.slots, unchanged(table, columns.slots, group.getValue()));
+        visitor.visit(table, columns.slots, group.getValue());
       } catch (Conflict _) {
         // Nor does it reach a table that is no longer recorded as it is.
       }

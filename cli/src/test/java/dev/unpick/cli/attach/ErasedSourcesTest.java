@@ -3,6 +3,7 @@ package dev.unpick.cli.attach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.Control;
+import dev.unpick.testsupport.KnownBug;
 import dev.unpick.verify.DatabaseCheck;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -90,6 +91,19 @@ final class ErasedSourcesTest extends WithRules {
     assertThat(Shop.verify(copy, last, List.of(DatabaseCheck.of(copy, shop.own()))).examples())
         .isEmpty();
     assertNothingIsLeft(id);
+  }
+
+  @Test
+  void aRepairReachesWhatIsCopiedFromARowThatAnUndoHasPutBackUnderHerKey() throws Exception {
+    shop.as("bot", "update rooms set pence = 300");
+    shop.as("clerk", BOOK.formatted("bob", "quiet"));
+    run("desk", "delete from bookings; " + BOOK.formatted("ann", "secret"));
+    shop.revoke("desk");
+    eraseAnn();
+    shop.as("clerk", "insert into bills select 'b1', guest, room, pence from bookings");
+    shop.revoke("bot");
+    List<String> bills = shop.rows("bills");
+    KnownBug.stillBreaks(() -> assertThat(bills).containsExactly("(b1,bob,1,100)"));
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
+import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -150,6 +151,7 @@ final class ErasureReachTest extends OnPostgres {
           references customers on delete cascade | update orders set customer = 9 | customers | (1,9)
           references customers | update orders set customer = 9 | customers | (1,9)
           not null | update orders set customer = 9 | customers,orders:customer | (1,9)
+          not null | update orders set customer = 6; update orders set customer = 9 | customers,orders:customer | (1,9)
           """)
   void aRowThatWasTakenFromHerStaysAway_andIsAskedAbout(
       String key, String work, String places, String order) throws Exception {
@@ -159,7 +161,7 @@ final class ErasureReachTest extends OnPostgres {
         insert into customers values (7), (8), (9); insert into orders values (1, 7), (2, 8)
         """
             .formatted(key));
-    shop.as("bot", work);
+    shop.as("bot", work.split("; ", -1));
     shop.unpick.startErasing(Stream.of(places.split(",")).map(it -> "shop." + it).toList(), "7");
     shop.settle();
     shop.revoke("bot");
@@ -169,6 +171,17 @@ final class ErasureReachTest extends OnPostgres {
     assertThat(shop.rows("orders")).containsExactly(order, "(2,8)");
     assertThat(shop.asked("wrong-row")).hasSize(1);
     assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatWasThenDeleted() throws Exception {
+    attach(
+        "create table orders (id int primary key, customer int); insert into orders values (1, 7)");
+    shop.as("bot", "update orders set customer = 9", "delete from orders");
+    assertThat(refusalsOf("orders:customer", "7")).isEmpty();
+    shop.revoke("bot");
+    List<String> orders = shop.rows("orders");
+    KnownBug.stillBreaks(() -> assertThat(orders).doesNotContain("(1,7)"));
   }
 
   @Test

@@ -192,6 +192,26 @@ class RereadingTest extends WithRules {
   }
 
   @Test
+  void aNewInstallationsBillComesAfterAnErasureThatARestoreRepeats() throws Exception {
+    List<Group.Point> backup = backUp();
+    shop.unpick.startErasing(List.of("shop.bills:customer", "billing"), "ann");
+    shop.settle();
+    for (Group group : shop.unpick.cluster().partitions()) {
+      group.resumeFrom(backup.get(group.number()));
+      group.start();
+    }
+    shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(10));
+    Installation.remove(shop.own());
+    shop.sync(Sync.detaching());
+    install(ShopSql.RULES);
+    orderAndBill("ann", "jam");
+    shop.restartAdapter();
+    shop.settle();
+    shop.unpick.settle();
+    assertThat(shop.unpick.exists(Billing.INVOICES, "ann/ann")).isTrue();
+  }
+
+  @Test
   void aTakeOverLeavesAnErasedCustomerOutOfAService() throws Exception {
     orderAndBill("ann", "jam");
     shop.settle();

@@ -226,6 +226,7 @@ public final class Reported {
     if (!next.equals(stored.get())) {
       stored.set(next);
     }
+    parts.erased().unnamed().follow(next.journal, requireNonNullElse(next.firstHistory, 0L));
     lag.note(sync, now);
     if (sync.erased() != null && parts.erased().name(sync.erased(), now)) {
       sync.erased().names().stream()
@@ -380,12 +381,8 @@ public final class Reported {
     if (stamp == null) {
       return null;
     }
-    Progress at = stored.get();
     var names = new DatabaseNames(parts.service().name(), parts.rows());
-    return parts
-        .erased()
-        .unnamed()
-        .show(stamp, at.journal, requireNonNullElse(at.firstHistory, 0L), names.tables());
+    return parts.erased().unnamed().show(stamp, names.tables());
   }
 
   private List<Synced.Step> take(int room, long now) {

@@ -34,6 +34,8 @@ public final class UnnamedErasures {
   private @Nullable Map<String, List<Long>> stampsByKey;
 
   private List<Long> firstStamps = List.of();
+  private long journal;
+  private long lossBeforeJournal;
 
   UnnamedErasures(Staging staging) {
     orders =
@@ -54,13 +56,30 @@ public final class UnnamedErasures {
   }
 
   /**
-   * An order as a journal's adapter is given it. Only an installation itself knows what it has
-   * deleted, so the order is doubtful if another may have been given it: here, or in lost history.
+   * Says which journal is recorded. Call it before each report is taken.
    *
-   * @param lossBeforeJournal when the last loss was found before this journal first reported, or 0
+   * @param lossBefore when the last loss was found before that journal first reported, or 0
    */
-  public Synced.Erasing show(
-      long stamp, long journal, long lossBeforeJournal, Map<Long, String> tables) {
+  public void follow(long recorded, long lossBefore) {
+    if (recorded != journal || lossBefore != lossBeforeJournal) {
+      journal = recorded;
+      lossBeforeJournal = lossBefore;
+      stampsByKey = null;
+    }
+  }
+
+  /**
+   * Only an installation itself knows what it has deleted, so an order is doubtful if another may
+   * have been given it: here, or in lost history.
+   */
+  private boolean isDoubtful(Waiting order) {
+    return order.shownToAnother != null
+        || (order.shownTo != null && order.shownTo != journal)
+        || order.part.stamp() < lossBeforeJournal;
+  }
+
+  /** An order as the journal's adapter is given it. */
+  public Synced.Erasing show(long stamp, Map<Long, String> tables) {
     Waiting order = orders.get(stamp);
     if (order == null) {
       return new Synced.Erasing(new Part(stamp, List.of(), List.of(), 0), 0, null, null);
@@ -70,8 +89,7 @@ public final class UnnamedErasures {
       order = new Waiting(order.part, isSecond ? 0 : order.named, journal, isSecond ? true : null);
       orders.put(stamp, order);
     }
-    boolean isDoubtful = order.shownToAnother != null || stamp < lossBeforeJournal;
-    return new Synced.Erasing(order.part, order.named, isDoubtful ? true : null, tables);
+    return new Synced.Erasing(order.part, order.named, isDoubtful(order) ? true : null, tables);
   }
 
   /** Takes the next of an order's names. Returns false for a repeat. */
@@ -98,13 +116,18 @@ public final class UnnamedErasures {
 
   /**
    * The stamps of the orders that may concern a transaction which sends some values, oldest first.
-   * Each of its calls carries them, so of a long backlog only those that name a value are added.
+   * Each of its calls carries them, so of a long backlog only those that name a value are added. A
+   * doubtful order is older than the whole journal.
    */
   List<Long> concerning(Stream<String> values) {
     if (stampsByKey == null) {
       stampsByKey = new HashMap<>();
       List<Part> all =
-          orders.all(Tables.Meta.ERASURE_PARTS).stream().map(it -> it.value().part).toList();
+          orders.all(Tables.Meta.ERASURE_PARTS).stream()
+              .map(StateTable.Found::value)
+              .filter(it -> !isDoubtful(it))
+              .map(Waiting::part)
+              .toList();
       firstStamps = all.stream().limit(ALWAYS_LISTED).map(Part::stamp).toList();
       for (Part order : all) {
         for (String key : order.keys()) {
