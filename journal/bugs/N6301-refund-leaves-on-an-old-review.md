@@ -11,10 +11,12 @@ The same held for one that a plan had held, and for one in a long queue behind i
 One that a repair holds stays so until that repair has ended, also where its own action is published sooner.
 A partition with queued steps asks for a review after each repair, and each step is checked against the latest when its turn comes.
 
+**In an outage.** A second outside check, by a model, had the later repair open its decision around an absent service. That repair was not done, so the old review still counted. A review that began while a repair was withheld now lets none of its steps leave.
+
 **Not chosen.** Always demanding a review of the last repair. Under steady answers no refund would leave.
 
-**What remains.** A queued step can leave in the moment between a repair's end and its review's, as it could have just before that repair.
+**What remains.** A queued step can leave in the moment between a repair's end and its review's, as it could have just before that repair. In an outage that moment lasts from the decision's opening until the repair is done.
 
-**Cost.** One review at the approval of a withheld repair, if another has ended since. One after each repair while steps are queued.
+**Cost.** One review at the approval of a withheld repair. One after each repair while steps are queued.
 
-**Tests.** `LaterDecisionsTest`, whose first four were seen to fail.
+**Tests.** `LaterDecisionsTest`, whose first five were seen to fail.

@@ -131,6 +131,26 @@ final class LaterDecisionsTest {
     assertThatOneRefundFollowsTheAnswer();
   }
 
+  @Test
+  void alsoIfTheRepairThatHasOpenedItAwaitsAnAbsentService() {
+    sellAtADiscountThatRestsOnTheRank();
+    RepairView plan = unpick.plan("pricer");
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), 0L));
+    unpick.await(plan, RepairView.State.NEEDS_APPROVAL);
+    pass(WHILE);
+    Group idle = unpick.cluster().partitionOf("idle", "any");
+    idle.stop(0);
+    unpick.startRevoking("ranker");
+    pass(WHILE);
+    assertThat(unpick.get(RANK, "zoe")).isEqualTo(1);
+
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), 10L));
+    pass(WHILE);
+    idle.start();
+
+    assertThatOneRefundFollowsTheAnswer();
+  }
+
   private void queueItBehindOtherRefunds() {
     for (int customer = 0; customer < 100; customer++) {
       unpick.as("till").call(SELL, new Sale("customer " + customer));
