@@ -35,11 +35,12 @@ A run also fails if no order was confirmed while the survivor was cut off.
 | 7101 | ad8897dfe | **Wrong:** a done repair's approval lapsed, though the books were whole. Fixed in 374f81b1a |
 | 7102 | ad8897dfe | **Wrong:** the survivor had been the leader, and confirmed orders were lost. That is N6601, fixed in b5b6e9218 |
 | 7103 | after b5b6e9218 | **Wrong,** as 7101 |
-| 7201 to 7205 | after 374f81b1a | RESULT |
+| 7201 to 7205 | after 374f81b1a | Right, through 13 resumes, with 90 orders confirmed while a survivor was cut off. **Only 7204 passed as first judged** |
 
-Two rules of the check were changed after those last runs had failed them, and the same records were then judged again. No second reader has checked either.
+The check was changed three times after those last runs had failed it, and all records were then judged again. 7101 and 7102 still fail. No second reader has checked these changes.
 
 | Failed | Rule | Why it was wrong |
 |---|---|---|
 | 7201, 7202 | One event has one webhook id | [The manual](../docs/reference/monitoring.md) allows a second after a resume. It is now excused only for an event that was sent in the lost time |
 | 7203 | Any amendment drops its action's citations | That was 0.7.0's rule. Now only one that answers a question does |
+| 7205 | That question must be a published one | It may be one of the plan that the amendment joins. The first mending had missed that |

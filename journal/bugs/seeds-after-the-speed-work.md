@@ -38,11 +38,11 @@ Before that fix, 1,303 more from 9200000 had four such failures. With it, three 
 |---|---|---|---|
 | 03854e10f, with the stricter oracle | `--erasures` | 400 | 9300167, a wait. 9300282, a mistake of the new oracle's, since mended |
 | 870576b22, with the stricter checks | `--erasures` | 250 | None |
-| 870576b22 | All | 400 | 9400344, slow. 9400055, a mistake of `ErasedStaysErased`, since mended |
-| 870576b22 | `--restarts`, `--losses`, `--overtaking` | 100, 300, 46 | None |
+| 870576b22 | All | 400 | 9400344, slow. 9400055, a mistake of `ErasedStaysErased`, since mended. Its trace showed [a real bug](repeated-erasure-after-a-restore.md) |
+| 870576b22 | `--restarts`, `--losses`, `--overtaking` | 100, 300, 84 | None |
 | ad8897dfe | Only the coordinator resumed | 300 | None |
 | After b5b6e9218 | The same, also from a replaced leader | 250 | Two mistakes of the checks, since mended |
-FINAL
+| 8529cece0 | All, `--losses`, `--outages` | 74, 73, 75 | None |
 
-None gave a wrong answer. **Slow:** in 9400344 a hot row's replay is [no quicker than its traffic](../slow-seeds.md).
+Seed 174 of `--losses` showed one more mistake of a check. No check caught a wrong answer. **Slow:** in 9400344 a hot row's replay is [no quicker than its traffic](../slow-seeds.md).
 **A wait:** "A fence lasts", in 9201081, 9300167 and seed 52 of `--outages`. Only the last was traced. Its write reads a wrong value that only waits with a held one, which is a known issue.
