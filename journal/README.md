@@ -194,6 +194,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 
 - [A lost order on a plan that is kept](a-lost-order-on-a-kept-plan.md)
 - [An upgrade is one decision](an-upgrade-is-one-decision.md)
+- [A second opinion on an attached database's rules](auditing-rules.md)
 - [What the fixes after 0.7.0 cost](cost-of-the-fixes-after-0.7.0.md)
 - [Disks at their limits](disks-at-their-limits.md)
 - [Elections that end on slow disks](elections-on-slow-disks.md)
@@ -208,10 +209,13 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [Keeping up with reports](keeping-up-with-reports.md)
 - [Later orders in a damaged backup](later-orders-in-a-damaged-backup.md)
 - [Leaders that settle](leaders-settle.md)
+- [The limits of the quicker system](limits-on-many-machines.md)
 - [One reader for the files that users hand in](one-reader-for-files.md)
+- [A resumed coordinator gets its books back](pages.md)
 - [A quicker peak season](peak-season-quicker.md)
 - [The pools' wrappers](pool-wrappers.md)
 - [Refusals amid restarts](refusals-amid-restarts.md)
+- [Checking that a resume of the coordinator is only a failover](resumes-under-strict-checks.md)
 - [A resumed coordinator hears every partition first](roll-call.md)
 - [The failing seeds of 0.7.0](seeds-of-0.7.0.md)
 - [Sending each row of an attached database once](sending-each-row-once.md)
@@ -219,5 +223,6 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 - [A repair takes the spare time, and awaited keys switch first](spare-time.md)
 - [Work after a repair that nothing cancels](stored-reviews.md)
 - [Unknown sums](unknown-sums.md)
+- [What writes wait for in an upgrade](waiting-at-the-switch.md)
 - [Where the time goes at full size, in 0.7.0 (4ce618cff)](where-the-time-goes.md)
 - [Witnesses that fail no write](witnesses-fail-no-write.md)

@@ -17,3 +17,22 @@ So the night takes about 14% longer, and as much more CPU. No fix was timed alon
 The two longest refusals are of requests that were then rejected, which now wait for final values (N4010).
 
 `wide`, `chain`, `outage`, `arena` and the peak rate were not timed. What rules now cost an attached database is in [sending each row once](sending-each-row-once.md).
+
+## `wide`, with the coordinator's pages
+
+`lab bench wide --no-references --warm-up 20`, in turns, on 32 cores that ran nothing else. The host's other tenants took more from some runs than any change could.
+
+| Checked, and all right. In brackets, the seconds that the host kept the cores waiting in the whole run | 4ce618cff | 4c1d66655 |
+|---|---|---|
+| `repair_s` | 7.4 (7), 12.2 (535), 8.6 (246) | 7.3 (9), 19.8 (541), 15.8 (183) |
+| `blocked_s` | 0.56, 1.04, 0.60 | 0.62, 1.68, 0.97 |
+| `tiny_repair_s` | 0.24, 0.37, 0.39 | 0.24, 0.30, 0.34 |
+| Live p99 during the repair, ms | 410, 688, 457 | 245, 1,073, 983 |
+
+We suspected that the new code suffers more from a busy host, perhaps by moving leaders. So it ran again, unchecked, with the time withheld during the repair itself in brackets:
+
+| | 4ce618cff | f3fb48216 |
+|---|---|---|
+| `repair_s` | 10.6 (23), 10.0 (23), 7.7 (0) | 9.8 (8), 8.3 (0), 9.0 (1) |
+
+No leader moved in any. But the host spared the new code this time, so the suspicion stands untested. On a quiet host the new code took 7.3, 8.3 and 9.0 s, against 7.4 and 7.7.

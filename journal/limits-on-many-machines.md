@@ -47,3 +47,22 @@ Each node restarts as soon as the one before it is ready.
 | And leaders go to a young node one by one, two runs | 36; 41 | 1,073; 696 | 5.6; 3.7 |
 
 The repair is quicker, and the worst write is not. The 30 s of the whole size did not show at this one, so only a whole run can say whether they are gone.
+
+## On one machine
+
+An outside check, by a model, tried these on 8faa303a8, on crowded cores. No run lost a saved write or ended with a wrong value. Small disks were in memory.
+
+| Limit | Size | What broke first | Did it recover? |
+|---|---|---|---|
+| Disks filled on one to three nodes, with kills | 15,800 orders, 4 repairs | Replicas stop. The longest write took 33 s | Yes, once there was room |
+| One service's disks low in a repair | 36 MB of 600 | Other services refused writes (N6401, fixed) | Only with room |
+| A node returns to a tight disk | Snapshots of 78 MB | It fetched one for ever (N6403, fixed) | No |
+| A plan uses the disks up, and is discarded | 150,000 orders | Writes were `overloaded` | After 35 s, and they came and went around the reserve |
+| A zone of three nodes in nine is lost, twice | 150 partitions | Nothing. The longest write took 2.9 s | Yes |
+| A closure larger than the heap, with a kill every 15 s | 2.1 million actions, 256 MB | Nothing. It took 166 s | Yes |
+| Amendments in one file, with kills | A million | Nothing | Yes |
+| Revoked names, in 48 partitions | 280,000 | After a kill of all nodes, the first write took 81 s | Yes |
+| Calls to an absent service | 3,000 of 250 KB | Its callers' heaps (N6402, fixed) | Once they were started again |
+| A repair of large effects | 2,000 of 200 KB | Every node's heap (N6404, fixed) | Not watched to the end |
+
+With 160,000 names that first write took 33 s. A fifth to a third of two nodes' samples were then in loading the names, for new leaders and for practice. We went no further.

@@ -940,16 +940,30 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 ## Found in 0.7.0, or in its fixes
 
 - [K401: A late head hid that the last log was missing](K401-late-head-and-missing-log.md)
+- [K402: `backup status` went on listing times whose objects had rotted](K402-listed-times-that-have-rotted.md)
 - [K403: A resume that was cut short could fork its group](K403-a-resume-that-is-cut-short.md)
+- [K404: After a resume a call never ran, since its caller had expired](K404-a-late-call-and-an-expired-caller.md)
 - [K408: A sum that cannot be worked out is shown as nothing](K408-unknown-sum-shown-as-nothing.md)
+- [K410, K411, K412, K427: What a resumed coordinator got wrong about its lost orders](K410-state-does-not-match-values.md)
 - [K413: `erase` did not say which refunds it drops, or how much](K413-erase-does-not-say-what-it-drops.md)
+- [K414: A held action went back to an older payment than its receiver had](K414-held-at-an-older-payment.md)
 - [K415: After a loss, a live effect is sent beside what a lost repair sent in its place](K415-live-effect-beside-its-lost-replacement.md)
 - [K416: A question after a resume invited a wrong `happened`](K416-happened-before-a-take-back.md)
 - [For a minute after an undo, an honest value was rewritten if it equalled the wrong one](K421-honest-value-rewritten-after-undo.md)
+- [K430: Revoking an agent also blocks a person of the same bare name](K430-an-agents-namesake-is-blocked.md)
 - [K432: Leaders never settle, and one machine gets all its fellows' groups](K432-leaders-never-settle.md)
+- [K433: A starved node beside a lost zone](K433-a-starved-node-beside-a-lost-zone.md)
 - [K434: A coordinator that is behind takes healthy partitions for absent](K434-healthy-partitions-are-taken-for-absent.md)
+- [K438: `tpcc` refused a sound order for 11 s](K438-a-sound-order-waits-in-tpcc.md)
+- [K439: Writes waited for over 10 s at an upgrade's switch](K439-writes-wait-at-the-switch.md)
 - [K440: In an overload, the Java client starves a few requests](K440-a-retry-loses-its-place.md)
+- [K443: The disk's forecast ignored rows](K443-the-forecast-ignores-rows.md)
+- [K448: A cluster that died inside its claim kept others out of an empty backup place](K448-a-dead-claimant.md)
 - [K449: An outage refuses six times as many writes as in 0.6.0](K449-a-round-refuses-too-much.md)
+- [K454: A write with no idempotency key waited 3 s for a silent node](K454-a-write-without-a-key-waits.md)
+- [K455: A command that followed a repair ended with its ID token](K455-a-command-ends-with-its-token.md)
+- [K456, K457: Planted faults that nothing caught](K456-planted-faults-that-nothing-caught.md)
+- [`verify --db` could not fail on a wrong result of rules](K458-verify-repeats-the-rules.md)
 - [N4001: A new service puts a revoked value into a field that has switched](N4001-new-service-spoils-a-switched-field.md)
 - [N4002, N4008, N4509, K431: Refunds never leave while nodes restart](N4002-refunds-wait-while-nodes-restart.md)
 - [N4003: Nothing is published while a call waits for a service that has no part in the repair](N4003-round-waits-for-a-bystander.md)
@@ -1133,16 +1147,73 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A database's partition that had missed an erasure lost a new invoice](N6009-attached-bill-loses-its-invoice.md)
 - [A prepared bill was charged twice after both were restored](N6010-prepared-bill-is-charged-twice.md)
 - [N6101: A fleet on separate machines never finishes starting](N6101-a-fleet-with-tls-never-starts.md)
+- [N6102: The check of earlier repairs filled the heap](N6102-check-of-earlier-repairs-fills-the-heap.md)
+- [N6103: Elections behind a backlog never ended](N6103-elections-behind-a-backlog.md)
+- [N6104: A rolling restart overwhelmed the node that had just started](N6104-a-rolling-restart-overwhelms-the-last-node.md)
+- [N6105: Open files grew with the data](N6105-open-files-grow-with-the-data.md)
 - [N6201: After two outages in one review, a refund leaves though its decision is open](N6201-refund-leaves-after-two-outages.md)
 - [N6202: A review that ran out of memory holds every refund, also after a restart with more](N6202-a-search-that-was-given-up-is-not-tried-again.md)
+- [N6301: A refund that had been held up left past a newer decision](N6301-refund-leaves-on-an-old-review.md)
+- [N6302: After a loss, a refund left though its decision was about to come back](N6302-review-before-the-redo.md)
+- [N6303: One rejected request during a repair barred a sound handler](N6303-a-retrial-bars-a-handler.md)
+- [N6304: A new leader refused all writes until the coordinator was back](N6304-new-leader-forgets-a-clearance.md)
+- [N6305: A bounced refund was paid twice after a loss](N6305-a-bounce-reported-again-after-a-loss.md)
+- [N6306: An overtaker's refunds left before its last partition had published](N6306-refunds-before-the-last-part.md)
+- [N6307: A correction waited for a finished step while any repair was applying](N6307-mail-waits-for-another-repair.md)
+- [N6401: One service's low disks made other services refuse writes](N6401-low-disks-hold-up-other-services.md)
+- [N6402: Large calls to a service that was down killed its callers' nodes when it returned](N6402-large-calls-kill-their-callers.md)
+- [N6403: A replica on a tight disk fetched the same snapshot for ever](N6403-a-snapshot-is-fetched-for-ever.md)
+- [N6404: A repair of orders with large effects killed every node](N6404-large-effects-fill-the-heap.md)
+- [A transaction that was kept as `+unsent` was never asked about again](N6501-unsent-hides-other-findings.md)
+- [Erasing one guest left another overcharged](N6502-erasure-hides-anothers-wrong-price.md)
+- [After a move by logical replication, every bill since the copy was charged again](N6503-a-subscriber-charges-again.md)
+- [`attach install` under an earlier release's adapter spoilt the journal](N6504-install-under-an-earlier-adapter.md)
+- [An erased row's derived values stayed in the database](N6505-erased-values-stay-in-rulings.md)
+- [An erasure missed what an earlier installation had recorded](N6506-erasure-misses-an-earlier-installation.md)
+- [A new installation deleted the row of a customer who had signed up again](N6507-new-installation-erases-again.md)
+- [A late restore deleted the row of a customer who had signed up again](N6508-restore-erases-new-rows.md)
+- [After a restore, an erased row was shown until the adapter ran](N6509-restore-shows-an-erased-row.md)
+- [An erasure made an agent's bulk delete impossible to undo](N6510-erasure-refuses-an-undo.md)
+- [A take-over or a restore wrote a revoked price back into repaired rows](N6511-a-take-over-writes-a-revoked-price-back.md)
+- [A take-over brings an erased customer back into a service](N6512-take-over-brings-an-erased-customer-back.md)
+- [Two sending tables with long names stopped the adapter](N6513-long-table-names-stop-the-adapter.md)
+- [N6601: A resume from a cut-off leader got none of the books back](N6601-cut-off-leader-loses-the-books.md)
+- [N6602: An erased value stayed in the copies of pages](N6602-erased-value-stays-in-pages.md)
+- [N6603: A restore forgot a revocation that a resumed coordinator had saved](N6603-restore-forgets-a-saved-revocation.md)
+- [N6604: An order that had taken a lost repair's number hid its author](N6604-namesake-hides-a-lost-repair.md)
+- [N6605: `status` and sign-ons failed while a resumed coordinator waited](N6605-status-fails-while-books-are-fetched.md)
+- [N6606: An empty coordinator applied pages across a restore, and could not lead](N6606-pages-applied-across-a-restore.md)
+- [N6607: A repeated `webhook add` failed a resumed coordinator's machine](N6607-repeated-webhook-fails-the-coordinator.md)
+- [N6608: A resume that got all its books back still ended approvals](N6608-whole-resume-ends-approvals.md)
+- [N6609: After an empty start of the coordinator, a restore held outside effects for good](N6609-empty-start-forgets-the-restore.md)
+- [An undo gave a row back to an erased customer, if the agent had moved it twice](N6701-two-moves-give-a-row-back.md)
+- [After a restore and a new installation, her new invoice was dropped](N6702-new-bill-after-a-new-installation.md)
 - [A candidate that got neither yes nor no kept its group without a leader](a-candidate-for-ever.md)
+- [An upgrade's conversion did not ask for room](a-conversion-asks-for-no-room.md)
+- [A revoked person with a very long name could still give orders](a-long-name-outlives-its-revocation.md)
+- [A lost answer to a renewal ended the session](a-lost-answer-to-a-renewal.md)
+- [A statement that changed its principal from row to row was recorded under the last name](a-name-for-each-row.md)
 - [One night of rules differed from its second database](a-night-of-rules-that-differed.md)
+- [A plain sum never counted once its witness had failed](a-plain-sum-never-counted.md)
+- [A deleted row came back without a later backfill](a-row-misses-a-backfill.md)
 - [A scan that fails either way waits for the whole repair](a-scan-waits-for-its-parcel.md)
 - [A rejection that the right value would give too waits for the switch](a-sure-rejection-waits.md)
 - [A replica stopped as it opened, when its turn with the chores came too soon](a-turn-before-the-start.md)
+- [A new bill was `+unsent` after a delete of a row that a younger transaction had written](a-younger-writer-hides-a-delete.md)
+- [An amended numeric id passed to another item](amended-numeric-id-passes-on.md)
+- [An order behind a committing, prepared or replicated correction kept the agent's price](an-order-behind-a-commit.md)
+- [After an undo, an erasure deleted another's rows, or left a copy of hers](erasure-guesses-after-an-undo.md)
 - [An erasure took the children of the customer whose key she had taken](erasure-takes-the-children-of-her-keys-last-holder.md)
 - [A bill that moved to another partition was sent again](moved-bill-is-sent-again.md)
+- [Three open bugs of erasure](open-bugs-of-erasure.md)
+- [The oracle checked a recorded run with a decision's code](oracle-repeats-with-later-code.md)
+- [Two partitions exchanged nothing while the coordinator kept changing its leader](parcels-die-with-the-coordinator.md)
 - [Readers awaited `read-lost` if a whole leader was lost](read-lost-that-the-oracle-denies.md)
+- [After a restore, a repeated order to erase took the key's new rows](repeated-erasure-after-a-restore.md)
+- [A later repair kept an erased key past `gone`](replayed-look-up-outlives-an-erasure.md)
 - [After a restore, a bill that is read again puts an erased customer back into a service](reread-bill-outlives-an-erasure.md)
+- [A partition that had returned published nothing while another was down](returned-partition-left-out-of-every-round.md)
+- [Each review gave way to the next while services took turns to be down](reviews-give-way-in-every-outage.md)
 - [Failing seeds after the speed work](seeds-after-the-speed-work.md)
+- [`status` did not name a machine that kept some of its leaders](status-does-not-name-a-slowed-machine.md)
 - [Two seeds with a resumed coordinator failed](two-seeds-with-a-resumed-coordinator.md)
