@@ -766,3 +766,82 @@ These were changed after right runs had failed them:
 | `PaymentStory` | A record with no rulings need not be settled | Each resume leaves one, with its question |
 
 `Setbacks` now gives half of the coordinator's resumes from a follower a gap in its pages, where partitions may be resumed too. So seeds of `--losses` have another course.
+
+## A second reading of the changes from 8faa303a8 to cdb6dd9d8
+
+A model that wrote none of them compared these changes with the promises and with the manual of 4ce618cff. **It only read, and ran nothing.** So each "would now pass" is an argument, and no fault was planted to show it.
+
+It did not read new tests, the planted faults, `Grants`, the test kit's `Group` and `Network`, most of `verify`'s new audit of rules, or the engine's fixes. Of the check of records it read only the patch.
+Of `SavedLoginTest`, `CitingTest`, `DiskForecastTest`, `EffectReviewsTest`, `PublishedVerdictsTest` and `BusyCluster` it read only the removed lines. It skipped tests that only gained lines.
+
+### Weaker
+
+| Test or check | What would now pass | As strict again if |
+|---|---|---|
+| `RevokedOperatorTest.withNoLeaderAnywhere…` | An operator who has resumed only the coordinator cannot read the audit trail. This test [caught just that before](roll-call.md), and the product was mended. This time the test was changed | The old steps come back, as an expected failure |
+| `ManyNodesTest.aZonesFailover…` | The loss of a zone at 300 ms breaks this test's bounds, for a cause that nobody knows. Its author saw the parent commit fail at 305 and 320 ms. Only the timing was changed, which the rule forbids | It runs at several phases, with the failing ones as expected failures |
+| `ManyNodesTest`'s counts | Any number of entries and stored bytes at a keeper, of which a failover may have six. Only the keepers' number and the pages' bytes on the network are bounded | Keepers get bounds of their own |
+| `ScenarioWorkTest`, `exchange` | 14% more rounds. The bound was raised to fit, though it was meant to be half above the count | The bound is 0.014, and the extra round is removed or a known issue |
+| `WorkMeter` | Pages of any size. `tpcc` is over its bound on log bytes if they count | Pages are bounded apart |
+| `SecondDatabaseTest` | Any number of needless questions about backfills, once the story has added a column. The rows must still be right | It demands that the new column was updated after the delete |
+| `ResumeSimulationTest`, five cases | In those stories, a needless halt when a node that still counts comes back. The first case marks every absent node as removed, whether or not it has committed anything. No assertion changed | Only contesting nodes are removed, or the halt is asserted |
+| `ChangesTest`, six cases | A question where an amended line is still there and a repair has changed its price. The manual of 4ce618cff has the change stay with the item unless that has gone. It is stricter against a change that passes to another item | This is a trade of one promise for another, which the upgrade steps name |
+| `MoneyStartsFromTheLedger` | A repair that wrongly counts from nothing, if the posting's next entry is any reversal, however late. Its own or a later repair's will do, and a changed posting is reversed first | The reversal must have been owed before that repair was done |
+| `CellsSwitchWhole` | A cell that a finished overtaker has not switched, while an earlier overtaker is unfinished | Each finished overtaker counts by itself |
+| `StateEqualsSerialReplay` | A wrong value at a repair's end, under a key that an unfinished overtaker has reached, if it is right by the next check. That overtaker need not be waiting for an absent partition | Only such a waiting overtaker is excused |
+| `PaymentStory` | Any unsettled record with no rulings, also in a run with no resume | Only the record whose order is `lost` is excused |
+| `LiveWritesContinue` | An agent that is refused for good, after a revocation which was sent during a rebuilding and never became a repair. `barred` is never emptied | The excuse ends with the rebuilding and the order's answer |
+| `OrderCostsTest` | Up to twice the cost of an order that tries to overtake, in place of twice that of one which does not | The first cost is bounded too |
+| `Feature`, not listed by its author | Of the runs that resumed only partitions, 30% now resume only the coordinator. So the same seeds try fewer losses of partitions | The new runs are added to the old ones |
+
+### As strict, or stricter
+
+| Test or check | Verdict | Why |
+|---|---|---|
+| `ErasedStaysErased` | As strict | It looks for a lost order in the whole listing. But its comment excuses an order that is listed twice, which was [a bug](bugs/repeated-erasure-after-a-restore.md), and it checks the state of only one of the two |
+| `RevokedAgentsAreBlocked`, `SlipsAreToldFromEarlierWork` | As strict | Time and number disagree only where a number was used again. The narrower skip after a resume is stricter |
+| `Repairs.update`, not listed | As strict | It allows an empty `lost` record after a resume, and `ResumesAreFailovers` demands every confirmed order |
+| `LimitsHold`, `ReviewsEnd`, `WaitingEffects`, `lab/upgrade/run` and its judge | Stricter | Each demands more, or has lost an excuse |
+| The check of records: a second webhook id | As strict as the manual | Both manuals allow it. The excuse is wider than its account: an old event passes too, if its second id comes within 3 s of the lost time's end |
+| The same: an amendment's citations | Stricter | The manual of 4ce618cff drops them only for an answer to a decision. The check takes a decision of any cause, and today's page on commands only `cited-read-changed` |
+| The same: the plan that an amendment joins | As strict | It excuses only a read which its own model finds changed in that plan |
+| The oracle's `Erasures`, `Audit`, `Calls`, `AmendedInput`, and `Trial`'s guesses | Stricter | They take less on the engine's word. Where an item has changed, `ListItems` allows both a question and the amendment, so it sees no needless question there |
+| The oracle's `Trial.repeat` | As strict | A recorded run is repeated with the code of its time, as promised |
+| The oracle's `Released.waits` | As strict, but no second opinion | It changed together with the engine. `WithheldResultsTest` checks the result against what was paid |
+| `WithheldResultsTest` | As strict, and stricter under random orders | Both sums are exact, and a step is promised to wait for an open decision about its action |
+| `ResumedCoordinatorTest` | As strict | The saved order must now come back by itself. The till's second turn is within the promise, which lets partitions meet after a resume. An audit entry is now refused for a while, and this test does not show that the node keeps it |
+| The tests that now use `resumeWithoutPagesFrom` or `chooseSideFrom` | As strict | The same assertions hold after a worse loss |
+| `LostDraftsTest`, `CoordinatorGoesBackTest`, `LostStopsTest`, `SelectiveRevocationTest`, `LostMoveTest`, `WaitingCallsInOutagesTest` | As strict in their assertions | Their timing or messages changed. The last allows a switch 1 s, not 0.5, which no promise bounds. The reading did not show that the old schedules failed only in their set-up |
+| `ErasureReachTest`'s row under two keys | As strict, for another rule | The promise lets an erasure refuse and say why, and naming both keys must erase both |
+| `ResumedOutboxTest`, `ForkSimulationTest.choose`, `BalancerTest`, `Depot`, `Health`, and the count of pages in `RefundsAmidRestartsTest` | As strict | They demand the same results. The first has one more question |
+| `RouterTest`, `PacesTest`, `LeadersSettleTest`, `NamesTest`, `MigrationsTest`, `OrderOfCommitsTest`, `RestoredRowDecisionTest`, `RestoredCallTest` | Stricter | Expected failures became assertions, or more is demanded |
+
+### Known issues that went without a fix or a proof
+
+| Line | What happened | Finding |
+|---|---|---|
+| A rejection on a value that only an absent caller has spoilt | Moved to the limits | **Not proved.** Its test asks after 200 ms, and the same request waits 2 s later. A design that takes a partition which has not answered for absent would pass it. The wider case is only argued. It is an open bug |
+| An operator whose revocation was lost can give orders about replicas | Removed | Reads now wait. Orders about replicas are still taken, and the reading found no fix or test for them |
+| One side of a fork serves on for a second or two | Removed | That remains for a group whose leader is on none of the nodes that have met. The runbook says "as they meet" |
+| A call never runs if its caller has expired | Removed | That remains if the survivor lags by over a day, though `history-lost` now says so |
+| A restored row lacks a newer field | Moved to the lines with no test | It is still a wrong result, unasked, beyond the 20 sampled rows. It needs an expected failure |
+| Four simulated runs fail | Removed | Seed 810046 was never traced |
+| Twelve writes were not served in an upgrade | Removed | The new runs had 1,000 writes a second. The reading found no repeat of that run |
+| `why` leads to another row's cause | Removed | It now guesses by the likeness of keys |
+| A `send` does not count towards a limit on effects | Moved into the manual | The manual of 4ce618cff makes no such exception |
+| A node leads with old code for a second | Removed | It was found to be no bug by reading only |
+| A resume loses a confirmed order | New among the limits, with the line on a lost erasure | It is a choice. Such an order could block, and be answered `unavailable`, as during a rebuilding |
+
+The moves of the erasure in a damaged object, of a shared MCP task's old reads, and of what 0.6.0 did not record, have sound arguments. The last has no test.
+Three open bugs have no line: `restore status` in [N6609](bugs/N6609-empty-start-forgets-the-restore.md), what remains of [N6301](bugs/N6301-refund-leaves-on-an-old-review.md), and the failure of `ManyNodesTest` at other phases.
+
+### Promises that the manual has weakened
+
+- After a resume of the coordinator, repairs and the audit trail cannot be read until every partition has answered.
+- An overtaker's outside effects wait for an absent partition. They were to leave at once.
+- An amended item awaits a decision if a repair gives it any other value.
+- A `send` does not count towards `--limit`.
+- In an outage, a right rejection can wait until the service is back.
+- After a restore, an attached database's history is `unavailable` until its adapter has run. A new installation may carry out no waiting erasure, and a take-over sends an erased customer's rows to services again.
+- Pauses that steal accounts for move no leader.
+- Before these changes, "rejected because of a wrong value" had already become "a value that the repair has found wrong". The new limit rests on that wording.
