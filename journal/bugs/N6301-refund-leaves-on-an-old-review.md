@@ -19,4 +19,4 @@ A partition with queued steps asks for a review after each repair, and each step
 
 **Cost.** One review at the approval of a withheld repair. One after each repair while steps are queued.
 
-**Tests.** `LaterDecisionsTest`, whose first five were seen to fail.
+**Tests.** `LaterDecisionsTest`, whose five tests of the fix were seen to fail without it. `alsoIfItsTurnComesBeforeThatRepairHasEnded` shows what remains, in an outage, and is expected to fail. The customer's sum still ends right.

@@ -12,6 +12,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -168,6 +169,29 @@ final class LaterDecisionsTest {
     revokeAndGoOn("ranker");
 
     assertThatOneRefundFollowsTheAnswer();
+  }
+
+  /** The outage keeps the second repair open, and only its end has the queued steps reviewed. */
+  @Test
+  void alsoIfItsTurnComesBeforeThatRepairHasEnded() {
+    queueItBehindOtherRefunds();
+    Group idle = unpick.cluster().partitionOf("idle", "any");
+    idle.stop(0);
+    unpick.startRevoking("ranker");
+    pass(WHILE);
+    assertThat(unpick.get(RANK, "zoe")).isEqualTo(1);
+    assertThat(unpick.decisions()).hasSize(1);
+    assertThat(charges()).as("when the decision is opened").containsExactly(870L);
+
+    pass(WHILE.multipliedBy(30));
+
+    KnownBug.stillBreaks(
+        () -> assertThat(charges()).as("while the decision is open").containsExactly(870L));
+    idle.start();
+    pass(WHILE);
+    unpick.decide(Ruling.Verdict.cancel(unpick.decisions().getFirst().action()));
+    pass(WHILE);
+    assertThat(charges().stream().mapToLong(Long::longValue).sum()).isEqualTo(100);
   }
 
   @Test
