@@ -62,7 +62,7 @@ Unpick has one set of cells for a key. Deleting them made the next holder's row 
 | Do not name such a key | Her history under it would still be shown |
 | A cell that says which insert made the row | It is exact, but what 0.7.0 recorded would no longer replay to its own record |
 | Always keep the cells | Undoing both her delete and his insert puts her values back into them, for ever |
-| **Keep them, and delete them if a row is there while his insert is undone** | Chosen. The partition checks that when it hands out a step |
+| **Keep them, and delete them if a row is there while no later insert stands** | Chosen. The partition checks that when it hands out a step. Following only one insert deleted later guests' rows (N6704) |
 
 ## Rows that an undo has left in doubt
 

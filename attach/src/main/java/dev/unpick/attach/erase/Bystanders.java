@@ -37,7 +37,7 @@ final class Bystanders {
     if (!lost.isEmpty()) {
       long table = lost.iterator().next().table();
       throw new Place.Refused(
-          "An undo has put rows of %s back under a key that was then another's. Move or delete them, or answer its decision, and give the order again"
+          "An undo has put rows of %s back under a key that was then another's. Move or delete them, or answer its decision with `undo`, and give the order again"
               .formatted(journal.layouts().ofGeneration(table).getLast().name()));
     }
     Set<RowName> left = standing(twinRows);
@@ -47,7 +47,7 @@ final class Bystanders {
       if (twinsBefore.containsAll(List.of(first, second))
           && left.contains(first) != left.contains(second)) {
         throw new Place.Refused(
-            "An undo has left a row of %s under two keys. Name both, or delete one, or answer its decision, and give the order again"
+            "An undo has left a row of %s under two keys. Name both, or delete one, or answer its decision with `undo`, and give the order again"
                 .formatted(pair.first().layout().name()));
       }
     }

@@ -308,6 +308,12 @@ final class Erasure {
     return earlier.namesOf(rows, named(), foreignKeys);
   }
 
+  private static @Nullable String arrayText(@Nullable List<Long> numbers) {
+    return numbers == null
+        ? null
+        : numbers.stream().map(String::valueOf).collect(joining(",", "{", "}"));
+  }
+
   /** Unpick erases by key, but the journal keeps what other rows did under those keys. */
   private void finish(Spans rows) throws SQLException {
     var names = new ArrayList<>(gone);
@@ -318,18 +324,22 @@ final class Erasure {
             .distinct()
             .flatMap(it -> packer.layouts().ofGeneration(it).stream())
             .anyMatch(it -> it.body().rules() != null);
-    Map<RowName, Long> heirs = Heirs.of(rows, journal, through);
+    Map<RowName, List<Long>> heirs = Heirs.of(rows, journal, through);
+    // A key that the order names must go itself, whoever has had it.
+    places.forEach(place -> heirs.keySet().removeAll(place.names()));
     // A row that waits to be sent must still reach Unpick, with all that its rules read.
     journal.strip(
         rows, haveRules, through, it -> haveRules && it.number() > recorded && !isOwn(it));
     DerivedValues.strip(journal, rows.keys());
     sql.run(
-        "insert into unpick.erased select ?, place, generation, key, heir from unnest(?::bigint[],"
-            + " ?::text[], ?::bigint[]) with ordinality names (generation, key, heir, place)",
+        """
+        insert into unpick.erased select ?, place, generation, key, heirs::bigint[]
+        from unnest(?::bigint[], ?::text[], ?::text[]) with ordinality names (generation, key, heirs, place)
+        """,
         order.stamp(),
         names.stream().map(RowName::table).toList(),
         names.stream().map(RowName::key).toList(),
-        names.stream().map(heirs::get).toList());
+        names.stream().map(heirs::get).map(Erasure::arrayText).toList());
     sql.run(
         "update unpick.erasures set through = ?, rows = ?, refusal = ? where stamp = ?",
         through,

@@ -57,12 +57,14 @@ public record Erasures(Sql sql, Packer packer, Function<RowSearch, RowSearch.Fou
     var names = new ArrayList<RowName>();
     var heirs = new ArrayList<Sync.Heir>();
     sql.forEach(
-        "select generation, key, heir from unpick.erased where stamp = ? and place > ? order by"
-            + " place limit ?",
+        "select generation, key, heirs::text[] from unpick.erased where stamp = ? and place > ?"
+            + " order by place limit ?",
         row -> {
           names.add(new RowName(row.getLong(1), row.getString(2)));
-          if (row.getLong(3) != 0) {
-            heirs.add(new Sync.Heir(names.getLast(), row.getLong(3)));
+          if (row.getObject(3) != null) {
+            heirs.add(
+                new Sync.Heir(
+                    names.getLast(), Sql.texts(row, 3).stream().map(Long::valueOf).toList()));
           }
         },
         stamp,

@@ -8,8 +8,10 @@ import dev.unpick.attach.journal.Spans;
 import dev.unpick.attach.journal.Spans.Spot;
 import dev.unpick.model.attach.RowName;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -21,8 +23,8 @@ final class Heirs {
   private final Spans erased;
   private final Set<Long> cancelled;
 
-  /** The number of the commit that inserted the row which each key has now. */
-  private final Map<RowName, Long> arrivals = new HashMap<>();
+  /** The commits that have inserted other rows since. Even a deleted one may come back. */
+  private final Map<RowName, List<Long>> arrivals = new HashMap<>();
 
   /** The slots in which each key has had an erased row's values. */
   private final Map<RowName, Set<Integer>> filled = new HashMap<>();
@@ -33,7 +35,8 @@ final class Heirs {
   }
 
   /** Call it before the rows are stripped. Returns the numbers of the heirs' inserts. */
-  static Map<RowName, Long> of(Spans erased, Journal journal, long through) throws SQLException {
+  static Map<RowName, List<Long>> of(Spans erased, Journal journal, long through)
+      throws SQLException {
     var heirs = new Heirs(erased, journal.cancelled());
     journal.scan(0, through, erased.keys(), heirs::take);
     return heirs.arrivals;
@@ -52,13 +55,12 @@ final class Heirs {
           || (edit.after() != null && erased.has(key, Spot.after(commit, index)))) {
         arrivals.remove(key);
         filled.computeIfAbsent(key, _ -> new HashSet<>()).addAll(slots);
-      } else if (stands && edit.after() == null) {
-        arrivals.remove(key);
+
       } else if (stands
           && edit.before() == null
           // Nothing overwrites a column that has been dropped.
           && slots.containsAll(filled.getOrDefault(key, Set.of()))) {
-        arrivals.put(key, commit.number());
+        arrivals.computeIfAbsent(key, _ -> new ArrayList<>()).add(commit.number());
       }
     }
   }

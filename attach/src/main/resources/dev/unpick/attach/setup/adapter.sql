@@ -6,11 +6,11 @@ create table if not exists unpick.unread (like unpick.inbox);
 create table if not exists unpick.erasures (
   stamp bigint primary key, until bigint not null, since bigint not null, xids bigint[] not null default '{}',
   through bigint, rows bigint not null default 0, rowless int not null default 0, refusal text not null default '');
--- Their rows' names, until Unpick can no longer repeat them. heir is the commit that gave another row that key.
+-- Their rows' names, until Unpick can no longer repeat them. heirs are the commits that gave other rows that key.
 create table if not exists unpick.erased (
   stamp bigint references unpick.erasures on delete cascade, place bigint, generation bigint not null, key text not null,
   primary key (stamp, place));
-alter table unpick.erased add column if not exists heir bigint;
+alter table unpick.erased add column if not exists heirs bigint[];
 
 -- Unpick had recorded the journal up to through when heard was the last order to erase that it knew of.
 create table if not exists unpick.eras (heard bigint primary key, through bigint not null);

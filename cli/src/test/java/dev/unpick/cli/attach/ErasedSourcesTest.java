@@ -74,6 +74,34 @@ final class ErasedSourcesTest extends WithRules {
     assertNothingIsLeft(id);
   }
 
+  /** The desk's work is undone. Bob books at a wrong price, before the erasure or after it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "desk:book erase desk:cancel clerk:book revoke",
+        "desk:book erase revoke clerk:book notes:wish revokeNotes",
+        "clerk:book desk:cancel erase revoke",
+        "clerk:book desk:cancel desk:book erase revoke"
+      })
+  void soItDoesHoweverOftenTheKeyHasChangedHands(String story) throws Exception {
+    shop.as("clerk", BOOK.formatted("ann", "secret"), "delete from bookings");
+    shop.as("bot", "update rooms set pence = 300");
+    for (String step : story.split(" ", -1)) {
+      switch (step) {
+        case "erase" -> eraseAnn();
+        case "revoke" -> shop.revoke("desk");
+        case "revokeNotes" -> shop.revoke("notes");
+        case "notes:wish" -> run("notes", "update bookings set wish = 'loud'");
+        case "desk:cancel" -> run("desk", "delete from bookings");
+        default -> run(step.replace(":book", ""), BOOK.formatted("bob", "quiet"));
+      }
+      shop.settle();
+    }
+    shop.as("clerk", "insert into bills select 'b1', guest, room, pence from bookings");
+    shop.revoke("bot");
+    assertThat(shop.rows("bills")).containsExactly("(b1,bob,1,100)");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"bot", "desk"})
   void herValuesDoNotComeBackWhenThatRowAndHerDeleteAreUndone(String booker) throws Exception {

@@ -69,8 +69,8 @@ public record Sync(
       List<String> refusals,
       @Nullable List<Heir> heirs) {}
 
-  /** A row that has an erased row's key, and the number of the entry that inserted it. */
-  public record Heir(RowName row, long number) {}
+  /** An erased row's key, and the numbers of the entries that have since inserted others there. */
+  public record Heir(RowName row, List<Long> inserts) {}
 
   /** An entry, with the time that tells it from one that took its number after a loss. */
   public record Mark(long number, long micros) {}

@@ -314,6 +314,9 @@ public final class Reported {
       obstacle = recorder.record(entry, request.report, request.reader, now);
       if (obstacle == null) {
         aftermath.follow(entry);
+        if (parts.erased().any() && !entry.principal().isEmpty()) {
+          noteInserts(entry.rows(), entry.number(), true);
+        }
         stored.set(was.after(entry));
       }
     }
@@ -422,13 +425,22 @@ public final class Reported {
   }
 
   private void checkHeirs(Transaction revised, boolean undone) {
+    noteInserts(revised.rows(), revised.number(), !undone);
     for (RowChange row : revised.rows()) {
       String name = ErasedKeys.nameOf(row.row());
-      if (parts.erased().hasHeir(name)) {
-        boolean hasRow = CellTable.isPresent(parts.rows().get(CellTable.Page.parse(name).ref()));
-        parts.erased().revised(name, revised.number(), undone, hasRow);
+      if (parts.erased().hasHeir(name)
+          && CellTable.isPresent(parts.rows().get(CellTable.Page.parse(name).ref()))) {
+        parts.erased().foundRow(name);
       }
     }
+  }
+
+  private void noteInserts(List<RowChange> rows, long number, boolean stand) {
+    rows.stream()
+        .filter(row -> row.op() == RowChange.Op.INSERT)
+        .map(row -> ErasedKeys.nameOf(row.row()))
+        .filter(parts.erased()::hasHeir)
+        .forEach(name -> parts.erased().noteInsert(name, number, stand));
   }
 
   /** It outlasts installations, and a backup from before it was first given leads to the same. */

@@ -148,7 +148,7 @@ public final class ErasedKeys {
     }
     var heirs = new HashMap<RowName, Heir>();
     for (Sync.Heir heir : Objects.requireNonNullElse(page.heirs(), List.<Sync.Heir>of())) {
-      heirs.put(heir.row(), new Heir(Heir.State.STANDS, heir.number()));
+      heirs.put(heir.row(), Heir.of(heir.inserts()));
     }
     page.names()
         .forEach(row -> mark(nameOf(row), stamp, false, heirs.getOrDefault(row, Heir.NONE)));
@@ -159,25 +159,22 @@ public final class ErasedKeys {
   /** Whether the cells under a name are another row's, so that only its history is erased. */
   public boolean hasHeir(String name) {
     ErasureMark mark = any() ? marks.get(name) : null;
-    return mark != null
-        && (mark.heir().state() == Heir.State.STANDS || mark.heir().state() == Heir.State.UNDONE);
+    return mark != null && mark.heir().state() == Heir.State.HOLDS;
   }
 
-  /**
-   * A repair has undone or reinstated a transaction that changed a row with an heir. While the
-   * heir's insert is undone, whatever row the key has may be the erased one.
-   */
-  public void revised(String name, long number, boolean undone, boolean hasRow) {
+  /** An insert under a name that has an heir is recorded, undone or reinstated. */
+  public void noteInsert(String name, long number, boolean stands) {
     ErasureMark mark = requireNonNull(marks.get(name));
-    Heir heir = mark.heir();
-    if (number == heir.number()) {
-      heir = heir.in(undone ? Heir.State.UNDONE : Heir.State.STANDS);
-    }
-    if (hasRow && heir.state() == Heir.State.UNDONE) {
-      heir = heir.in(Heir.State.OUSTED);
+    marks.put(name, mark.with(mark.heir().withInsert(number, stands)));
+  }
+
+  /** A repair has left a row under such a name. If no later insert stands, it is the erased one. */
+  public void foundRow(String name) {
+    ErasureMark mark = requireNonNull(marks.get(name));
+    if (mark.heir().inserts().isEmpty()) {
+      marks.put(name, mark.with(mark.heir().ousted()));
       enqueue(name);
     }
-    marks.put(name, mark.with(heir));
   }
 
   private void mark(String name, long stamp, boolean repeated, Heir heir) {

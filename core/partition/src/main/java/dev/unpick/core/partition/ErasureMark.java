@@ -6,6 +6,7 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import java.util.List;
+import java.util.TreeSet;
 
 /**
  * What a partition knows of one of its {@link ErasedKeys}.
@@ -25,24 +26,43 @@ record ErasureMark(
     Position lastLate,
     Heir heir) {
   /**
-   * Another row, whose insert has replaced the erased row's cells.
+   * The other rows whose inserts have replaced the erased row's cells.
    *
-   * @param number of that insert's entry in the journal
+   * @param since the number in the journal of the first such insert
+   * @param inserts the numbers of the latest of them that stand
    */
-  record Heir(State state, long number) {
-    static final Heir NONE = new Heir(State.NONE, 0);
+  record Heir(State state, long since, List<Long> inserts) {
+    static final Heir NONE = new Heir(State.NONE, 0, List.of());
+
+    private static final int MOST_INSERTS = 64;
 
     enum State {
       NONE,
-      STANDS,
-      /** The insert is undone. */
-      UNDONE,
-      /** A repair may have put the erased row's values back, so the cells are due to be deleted. */
+      HOLDS,
+      /** A repair has put the erased row's values back, so the cells are due to be deleted. */
       OUSTED
     }
 
-    Heir in(State other) {
-      return new Heir(other, number);
+    /** Takes the inserts in their order. */
+    static Heir of(List<Long> inserts) {
+      return new Heir(State.HOLDS, inserts.getFirst(), latest(inserts));
+    }
+
+    Heir withInsert(long number, boolean stands) {
+      var all = new TreeSet<>(inserts);
+      all.remove(number);
+      if (stands && number >= since) {
+        all.add(number);
+      }
+      return new Heir(state, since, latest(List.copyOf(all)));
+    }
+
+    private static List<Long> latest(List<Long> all) {
+      return List.copyOf(all.subList(Math.max(0, all.size() - MOST_INSERTS), all.size()));
+    }
+
+    Heir ousted() {
+      return new Heir(State.OUSTED, since, inserts);
     }
   }
 
@@ -58,7 +78,8 @@ record ErasureMark(
                   .flag(it.repeated)
                   .position(it.lastLate)
                   .text(it.heir.state.name())
-                  .number(it.heir.number),
+                  .number(it.heir.since)
+                  .list(it.heir.inserts, Encoder::number),
           in ->
               new ErasureMark(
                   in.list(Decoder::number),
@@ -66,7 +87,10 @@ record ErasureMark(
                   in.list(Decoder::position),
                   in.flag(),
                   in.hasMore() ? in.position() : Position.START,
-                  in.hasMore() ? new Heir(Heir.State.valueOf(in.text()), in.number()) : Heir.NONE));
+                  in.hasMore()
+                      ? new Heir(
+                          Heir.State.valueOf(in.text()), in.number(), in.list(Decoder::number))
+                      : Heir.NONE));
 
   ErasureMark with(List<Long> otherStamps, int otherServed) {
     return new ErasureMark(otherStamps, otherServed, erasures, repeated, lastLate, heir);
