@@ -23,6 +23,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,6 +32,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinator's work follows the nodes and the damage, and not the partitions. */
 final class ManyNodesTest {
@@ -227,11 +230,23 @@ final class ManyNodesTest {
 
   @Test
   void aZonesFailoverBeginsNoOutageRound() {
+    assertThat(failZoneOverAfter(295).mostEntries).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 320})
+  void norDoItsNewLeadersStoreARepairThatPassesThemBy(int millis) {
+    Shop.Counts counts = failZoneOverAfter(millis);
+
+    KnownBug.stillBreaks(() -> assertThat(counts.mostEntries).isOne());
+  }
+
+  private Shop.Counts failZoneOverAfter(int millis) {
     int partitions = 600;
     var shop = new Shop(partitions, 9, 24);
     shop.damaged.forEach(it -> it.holdRepair(true));
     RepairView repair = shop.revoke(true);
-    shop.runFor(295);
+    shop.runFor(millis);
     Shop.Counts counts = shop.count();
 
     var lost = new ArrayList<Group>();
@@ -244,9 +259,9 @@ final class ManyNodesTest {
     shop.runFor(1500);
 
     assertThat(counts.keepers).hasSizeLessThanOrEqualTo(6);
-    assertThat(counts.mostEntries).isOne();
     assertThat(counts.reportsAndDirectives).isLessThan(12L * partitions);
     assertThat(shop.unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
+    return counts;
   }
 
   @Test
