@@ -13,4 +13,4 @@ An epoch now stores the releases that its sums lacked, and counts all its drafts
 
 **What is left.** An action that is published before then stays unknown in that repair's sum. [Waiting for the release](../seeds-of-0.7.0.md#what-would-shorten-the-tail) would hold the repair's values for ever if no node has it, for the sake of a figure. No money leaves meanwhile, since the effect awaits `kind-missing`.
 
-**Test.** `EffectsThroughDeploymentsTest.aSumThatOnlyAMissingReleaseCanWorkOutIsNotShownAsNothing_andIsExactOnceThatComes`, whose second half was seen to fail too.
+**Test.** `EffectsThroughDeploymentsTest.aSumThatOnlyAMissingReleaseCanWorkOutIsNotShownAsNothing_andIsExactOnceThatComes`, whose second half was seen to fail too. `aFinishedRepairsSumIsExactTooOnceItsMissingReleaseComes` shows what is left, and is expected to fail.

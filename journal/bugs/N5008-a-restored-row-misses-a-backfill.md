@@ -20,7 +20,7 @@
 **A backfill that is under way** had not filled all of those 16, and raised no question. So a row is also asked about if one of those, or of the four rows after it, lacked the field and has got it since the delete (`Backfills`).
 Those are the rows that a backfill by keys meets first, and next to it. The everyday use of an optional field causes a needless question only if it has just met one of those 20 rows.
 
-**Left.** A backfill that has chosen the row, and none of those 20, looks like no backfill.
+**Left.** A backfill that has chosen the row, and none of those 20, looks like no backfill. `alsoIfItHasLeftTheNextRowsOutToo` shows it, and is expected to fail.
 
 **Cost.** For each such row a scan of four rows. For each job a scan of 16, and a look into the index for each sampled value.
 

@@ -6,5 +6,5 @@
 - **Fix.** The era that an erased action hands on notes its key and handler. An erased action that finds its own there makes no calls and sends nothing (`Action.admit`). Each loop thus gets one more round at most.
 - **Rejected.** Letting only the first erased action of a chain lead on would lose totals behind two erased services. Dropping every late effect would not end a loop of calls.
 - **Cost.** 8 bytes in such a chain's records for each erased action before them. A loop that counts in its input is cut short too.
-- **Left.** A late action still passes any "only once" test in its own rows, once for each late request. So did one in 0.7.0.
+- **Left.** A late action still passes any "only once" test in its own rows, once for each late request. So did one in 0.7.0. `OnlyOnceAfterErasureTest` shows it as an expected failure.
 - **Test.** `LateAfterErasureTest.aLoopThatCountsInHerRowsEnds`.

@@ -21,6 +21,7 @@ import dev.unpick.sdk.Money;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,6 +82,23 @@ final class EffectsThroughDeploymentsTest extends DeployedShop {
 
     assertThat(unpick.show(plan).money()).containsOnlyKeys("EUR");
     assertThat(unpick.apply(plan).money()).containsOnlyKeys("EUR");
+  }
+
+  @Test
+  void aFinishedRepairsSumIsExactTooOnceItsMissingReleaseComes() {
+    var unpick = start(shop(pay("bank", "pay").worth(it -> new Money("EUR", it.amount()))));
+    Catalog first = unpick.cluster().catalog();
+    sell(unpick, "ann");
+    unpick.deploy(shop(pay("bank", "renamed")), ledger);
+    unpick.cluster().loseCode(first);
+    unpick.cluster().groups().forEach(Group::restart);
+    RepairView done = unpick.await(unpick.startRevoking("till"), RepairView.State.DONE);
+    assertThat(done.money()).containsOnlyKeys("XXX");
+
+    unpick.cluster().keepCode(first);
+    unpick.advance(Duration.ofMinutes(1));
+
+    KnownBug.stillBreaks(() -> assertThat(unpick.show(done).money()).containsOnlyKeys("EUR"));
   }
 
   @Test

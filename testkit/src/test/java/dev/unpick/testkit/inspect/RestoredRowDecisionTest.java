@@ -12,6 +12,7 @@ import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +98,23 @@ final class RestoredRowDecisionTest {
     test.revoke("bot");
 
     assertThat(test.decisions()).hasSize(1);
+  }
+
+  @Test
+  void alsoIfItHasLeftTheNextRowsOutToo() {
+    for (int i = 0; i < 20; i++) {
+      test.as("ann").insert(before, "ale " + i, Map.of("name", "Ale"));
+      test.as("ann").insert(before, "tonic " + i, Map.of("name", "Tonic"));
+    }
+    test.as("ann").insert(before, "water", Map.of("name", "Water"));
+    test.deploy(Service.named("shop").tables(after).build());
+    test.as("bot").delete(after, "tea");
+    test.as("ann").upsert(after, "water", Map.of("note", "Still"));
+
+    test.revoke("bot");
+
+    assertThat(test.exists(after, "tea")).isTrue();
+    KnownBug.stillBreaks(() -> assertThat(test.decisions()).hasSize(1));
   }
 
   @Test
