@@ -78,7 +78,8 @@ public final class Adapter {
                 + ": another cluster, or history that is lost, may have read "
                 + Words.count(reading.repeats(), "transaction")
                 + " of the journal. What their rows send outside awaits a decision. Give that"
-                + " history's revocations again, and a former cluster's erasures in the services");
+                + " history's revocations and reinstatements again, and a former cluster's erasures"
+                + " in the services");
       }
       terminal.say(service + ": attached, and following");
       var ends = new ExecutorCompletionService<Boolean>(threads);

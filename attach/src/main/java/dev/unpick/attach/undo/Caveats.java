@@ -38,7 +38,7 @@ record Caveats(Sql sql, Logs logs, Successors successors) {
       Set<String> reasons = reasonsAgainst(step);
       if (inherited.contains(step.what().number()) && replacesValues(step)) {
         reasons.add(
-            "A lost repair gave this transaction other values, and not all of that history's undos have been given again. So these (%x) may rest on work that was undone. Give those orders, and this question goes. `send` writes them all the same"
+            "A lost repair gave this transaction other values, and not all of that history's orders have been given again. So these (%x) may rest on work that was undone, or lack work that was reinstated. Give those orders, and this question goes. `send` writes them all the same"
                 .formatted(Hashes.of(0, Json.write(step.what()))));
       }
       for (String reason : reasons) {
@@ -64,8 +64,9 @@ record Caveats(Sql sql, Logs logs, Successors successors) {
   }
 
   /**
-   * The commits whose derived values a lost history has worked out, after an undo of that history
-   * which neither this one has repeated nor these steps do.
+   * The commits whose derived values a lost history has worked out, after a ruling of that history
+   * which neither this one has repeated nor these steps do. A ruling of any kind counts: one that
+   * is not cancelled may be a reinstatement. Only a step about the commit itself repeats an undo.
    */
   private Set<Long> inheritedAmong(List<Synced.Step> steps) throws SQLException {
     var numbers = new HashSet<Long>();
@@ -74,11 +75,13 @@ record Caveats(Sql sql, Logs logs, Successors successors) {
         with lost as not materialized (
           select r.* from unpick.rulings r, unpick.reading where made_after >= undone_after and made_after < undone_through)
         select number from lost where number = any (?::bigint[]) and derived is not null
-          and number > (select min(number) from lost where cancelled and number <> all (?::bigint[]))
+          and number > (
+            select min(number) from lost where number <> all (case when cancelled then ?::bigint[] else ?::bigint[] end))
         """,
         row -> numbers.add(row.getLong(1)),
         numbersOf(steps, what -> what.values() != null),
-        numbersOf(steps, Attached.Stands::ofCommit));
+        numbersOf(steps, Attached.Stands::ofCommit),
+        numbersOf(steps, _ -> true));
     return numbers;
   }
 

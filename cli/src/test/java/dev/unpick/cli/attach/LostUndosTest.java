@@ -3,7 +3,13 @@ package dev.unpick.cli.attach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.lab.attach.Billing;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.testkit.Group;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,5 +63,52 @@ class LostUndosTest extends WithRules {
     shop.revoke("bot");
     assertThat(rows()).isEqualTo(right);
     assertThat(shop.refusals()).isEmpty();
+  }
+
+  @Test
+  void whileAReinstatementIsMissingItsPriceDoesNotGoUnasked() throws Exception {
+    open();
+    shop.as("bot", BAD_TEA);
+    shop.as("clerk", "update items set pence = 150 where sku = 'jam'");
+    orderAndBill("bob", "tea", "jam");
+    shop.revoke("bot");
+    keepAll();
+    List<Group> groups = shop.unpick.cluster().groups();
+    List<Group.Point> backup = groups.stream().map(Group::point).toList();
+    reinstate("bot");
+    shop.revoke("clerk");
+    keepAll();
+    assertThat(total("bob")).isEqualTo("350");
+    List<String> right = rows();
+
+    groups.forEach(group -> group.resumeFrom(backup.get(group.number())));
+    groups.forEach(Group::start);
+    shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(10));
+    shop.restartAdapter();
+    var _ = shop.unpick.startRevoking("clerk");
+    sendWhatMayHaveBeenSent();
+    assertThat(rows()).isEqualTo(right);
+    assertThat(shop.refusals()).isNotEmpty().allMatch(it -> it.contains("given again"));
+
+    reinstate("bot");
+    sendWhatMayHaveBeenSent();
+    assertThat(rows()).isEqualTo(right);
+    assertThat(shop.refusals()).isEmpty();
+  }
+
+  private void reinstate(String principal) throws SQLException {
+    shop.order(new Control.Reinstate(shop.unpick.author(), principal, true));
+  }
+
+  private void sendWhatMayHaveBeenSent() throws SQLException {
+    shop.settle();
+    for (DecisionGroup group : shop.inspect().decisionGroups(DecisionFilter.OPEN)) {
+      if (group.id().startsWith("maybe-sent:shop:")) {
+        var _ =
+            shop.inspect()
+                .decide(DecisionOrder.ofGroup("send", "test", group.id()).asSeen(group.seen()));
+      }
+    }
+    shop.settle();
   }
 }
