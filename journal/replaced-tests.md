@@ -845,3 +845,5 @@ Three open bugs have no line: `restore status` in [N6609](bugs/N6609-empty-start
 - After a restore, an attached database's history is `unavailable` until its adapter has run. A new installation may carry out no waiting erasure, and a take-over sends an erased customer's rows to services again.
 - Pauses that steal accounts for move no leader.
 - Before these changes, "rejected because of a wrong value" had already become "a value that the repair has found wrong". The new limit rests on that wording.
+
+After that reading, `ManyNodesTest` got its 300 ms back, as an [expected failure](bugs/new-leaders-store-a-repair-that-passes-them-by.md). `ReplicaThreadsTest.thereIsTimeToSpare…` failed once in CI, by reading because a beat had called a second thread for the same turn. It now waits for that thread to find none. `ErasureReachTest.aCopyThatAnUndoHasLeft…`, which demanded deleting what can be another customer's row, now demands a refusal. These three have had no second reader.

@@ -56,6 +56,12 @@ final class ResumesAreFailovers implements Checker {
     char table() {
       return bytes.hasRemaining() ? (char) bytes.get(0) : 0;
     }
+
+    boolean isBelow(byte[] bound) {
+      var own = new byte[bytes.remaining()];
+      bytes.get(0, own);
+      return Arrays.compareUnsigned(own, bound) < 0;
+    }
   }
 
   private final Group coordinator;
@@ -148,7 +154,7 @@ final class ResumesAreFailovers implements Checker {
           .removeIf(
               it ->
                   it.space == clear.space()
-                      && (below == null || Arrays.compareUnsigned(it.bytes.array(), below) < 0));
+                      && (below == null || it.isBelow(below)));
     }
     for (Batch.Put put : batch.puts()) {
       var key = new Key(put.space(), ByteBuffer.wrap(put.key()));

@@ -59,7 +59,7 @@ class ReplicaThreadsTest {
     var thaw = new Semaphore(0);
     var busy = new Semaphore(0);
     try (var threads = new ReplicaThreads(8, () -> 0)) {
-      var spare = new ArrayList<>(List.of(threads.haveTimeToSpare()));
+      assertThat(threads.haveTimeToSpare()).as("before any has started").isFalse();
       for (int replica = 0; replica < 3; replica++) {
         var _ =
             threads
@@ -71,11 +71,15 @@ class ReplicaThreadsTest {
                       return Slot.DONE;
                     });
         busy.acquireUninterruptibly();
-        spare.add(threads.haveTimeToSpare());
+        // A beat may have called a further thread for the same turn, which soon finds none.
+        while (replica < 2 && !threads.haveTimeToSpare()) {
+          Thread.onSpinWait();
+        }
       }
+      boolean spareBesideThree = threads.haveTimeToSpare();
       thaw.release(3);
 
-      assertThat(spare).containsExactly(false, true, true, false);
+      assertThat(spareBesideThree).isFalse();
     }
   }
 

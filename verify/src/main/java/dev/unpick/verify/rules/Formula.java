@@ -64,7 +64,7 @@ final class Formula {
 
   static boolean areEqual(Layout.Column column, @Nullable String one, @Nullable String other)
       throws Unknown {
-    return column.scale() == null || one == null || other == null
+    return (column.scale() == null || one == null || other == null)
         ? Objects.equals(one, other)
         : finite(one).compareTo(finite(other)) == 0;
   }
