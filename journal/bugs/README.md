@@ -1188,6 +1188,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N6609: After an empty start of the coordinator, a restore held outside effects for good](N6609-empty-start-forgets-the-restore.md)
 - [An undo gave a row back to an erased customer, if the agent had moved it twice](N6701-two-moves-give-a-row-back.md)
 - [After a restore and a new installation, her new invoice was dropped](N6702-new-bill-after-a-new-installation.md)
+- [A later guest's row was taken for the erased one](N6704-a-later-heir-is-taken-for-the-erased-row.md)
+- [After a restore had lost a reinstatement, a repeated revocation overwrote right values](N6706-a-lost-reinstatement-is-not-asked-about.md)
+- [A refused erasure gave advice that `keep` did not meet](N6707-refusal-advises-any-answer.md)
 - [A candidate that got neither yes nor no kept its group without a leader](a-candidate-for-ever.md)
 - [An upgrade's conversion did not ask for room](a-conversion-asks-for-no-room.md)
 - [A revoked person with a very long name could still give orders](a-long-name-outlives-its-revocation.md)
@@ -1205,6 +1208,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [After an undo, an erasure deleted another's rows, or left a copy of hers](erasure-guesses-after-an-undo.md)
 - [An erasure took the children of the customer whose key she had taken](erasure-takes-the-children-of-her-keys-last-holder.md)
 - [A bill that moved to another partition was sent again](moved-bill-is-sent-again.md)
+- [New leaders store a repair that passes them by](new-leaders-store-a-repair-that-passes-them-by.md)
 - [Three open bugs of erasure](open-bugs-of-erasure.md)
 - [The oracle checked a recorded run with a decision's code](oracle-repeats-with-later-code.md)
 - [Two partitions exchanged nothing while the coordinator kept changing its leader](parcels-die-with-the-coordinator.md)
@@ -1216,4 +1220,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Each review gave way to the next while services took turns to be down](reviews-give-way-in-every-outage.md)
 - [Failing seeds after the speed work](seeds-after-the-speed-work.md)
 - [`status` did not name a machine that kept some of its leaders](status-does-not-name-a-slowed-machine.md)
+- [A take-back ended with a gross above its approval](take-back-costs-more-than-its-approval.md)
 - [Two seeds with a resumed coordinator failed](two-seeds-with-a-resumed-coordinator.md)

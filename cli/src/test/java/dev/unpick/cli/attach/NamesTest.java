@@ -112,10 +112,10 @@ class NamesTest extends OnPostgres {
   void aStatementThatChangesItsNameFromRowToRowIsRefused(int clerks) throws Exception {
     attach(ITEMS + "insert into items values (3)");
     String mixed =
-        "update items set stock = 0 where set_config('unpick.principal', case id when " + clerks
+        "update items set stock = 0 where set_config('unpick.principal', case id when "
+            + clerks
             + " then 'clerk' else 'bot' end, true) <> ''";
-    assertThatThrownBy(() -> shop.as("pool", mixed))
-        .hasMessageContaining("under another name");
+    assertThatThrownBy(() -> shop.as("pool", mixed)).hasMessageContaining("under another name");
   }
 
   @Test

@@ -151,10 +151,7 @@ final class ResumesAreFailovers implements Checker {
       byte[] below = clear.below();
       tables
           .keySet()
-          .removeIf(
-              it ->
-                  it.space == clear.space()
-                      && (below == null || it.isBelow(below)));
+          .removeIf(it -> it.space == clear.space() && (below == null || it.isBelow(below)));
     }
     for (Batch.Put put : batch.puts()) {
       var key = new Key(put.space(), ByteBuffer.wrap(put.key()));
